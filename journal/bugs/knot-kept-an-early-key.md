@@ -12,4 +12,16 @@
 
 An outside check of forwarders expects `validates` too, for a Knot without `born` whose key signs two days after its publication. We hold that to be wrong. Its verdict must be the same with a start 130 days earlier, and the lab's Knot then fails: see the situation "has had K2 for 130 days at its publication". With `born: 0s` the check passes.
 
+**A second look.** Somebody who had not written the fix ran that check's own plan and Knot in the lab, behind its sound cache, with a checkpoint after the switch. Only the start was moved, by whole signing cycles.
+
+| Start | Knot 5.6 and 5.7 after the switch | Model 6 |
+|---|---|---|
+| 1 day before the publication | validate | `validates` |
+| 111 days | validate | `validates` |
+| 131 days | fail to the end | `validates`, and the checkpoint is a `go` |
+
+The three must have the same records, so only `unknown` is right for all. Without the start, this Knot differs from that of our test only in its short overlap, and in not being off. Excusing either brings back the last row. `check` does find an error in a short overlap, but that makes only the switch `undecided`, and the phases after it would be a false `go`. So the fix stays.
+
+**Still open.** An Unbound without `born` is taken to have had a key for a year at most at its publication. A real one that has had it for over 366 days forgets it. The same argument would put every Unbound with an early key in doubt.
+
 **Tests.** `TestAKnotMayForgetAKeyBeforeTheFirstPublication`, and those above.

@@ -75,19 +75,28 @@ func (r *Resolver) makeFirstState(born int64) {
 		r.store.Observe(&set, true, dawn)
 		r.evidence.unsure.ofOld = (r.store.Trusted | r.store.Pending) &^ shipped
 		r.store.MissingSince(r.clock.elapsed(r.World.firstKeyChange()))
-		r.doubtEarlyKeys(set.Published)
+		r.weighEarlyKeys(set.Published, born)
 	}
 }
 
 // earliestShipping is the longest before its publication that a key is taken to be in any image.
 const earliestShipping = 365 * input.Day
 
-// doubtEarlyKeys is for a state that does not show since when its new keys have been waiting to be published. A program
-// that forgets such a key sooner may have to learn it like any other (keeps_missing_for).
-func (r *Resolver) doubtEarlyKeys(published keyset.Keys) {
-	w, u := r.World, &r.evidence.unsure
-	early := r.store.Trusted &^ (published | w.InitialSigners | w.OtherKey())
-	if keeps := r.profile.KeepsMissingFor; early != 0 && keeps > 0 && keeps <= earliestShipping {
+// weighEarlyKeys is for a state that does not show since when its new keys have been waiting to be published. They
+// have done so since its birth, if it can still have them then. Otherwise a program that may forget such a key has to
+// learn it like any other (keeps_missing_for).
+func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
+	b, w, keeps := r.behaviour, r.World, r.profile.KeepsMissingFor
+	early := r.store.Stored() &^ (published | w.InitialSigners | w.OtherKey())
+	if early == 0 || keeps == 0 {
+		return
+	}
+	r.particular()
+	dated := b.Born > keyset.Always && b.State != population.Lost && early&w.publishedBy(now) == 0
+	if u := &r.evidence.unsure; dated && b.Born+keeps > now {
+		r.store.Missing |= early
+		r.store.MissingSince(r.clock.elapsed(b.Born))
+	} else if dated || keeps <= earliestShipping {
 		u.begun, u.opaque = u.begun|early, true
 	}
 }

@@ -328,7 +328,7 @@ func (r *Resolver) takeObserved(now int64) {
 		r.store.AcceptedBy(r.latestAcceptance(seenAt), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
 		if r.life.born {
-			r.doubtEarlyKeys(r.World.publishedAt(now))
+			r.weighEarlyKeys(r.World.publishedAt(now), now)
 		}
 		r.store.Off = r.store.Off && !r.evidence.open
 	}

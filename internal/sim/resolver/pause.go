@@ -46,7 +46,7 @@ func (r *Resolver) beginPause(now int64) {
 func (r *Resolver) endPause(now int64) {
 	p := r.pause
 	r.pause = pause{since: keyset.Always}
-	rule := r.profile.AfterPause
+	rule, image := r.profile.AfterPause, r.store.Trusted
 	if !r.ranWritableSince(p.since) {
 		rule = profile.KeepsState
 	}
@@ -63,12 +63,13 @@ func (r *Resolver) endPause(now int64) {
 	if look := r.lastLook(); look != noLook && p.hides(r.behaviour.Observation(look), now) {
 		r.takeObserved(now)
 		r.repeatChanges(r.behaviour.Observation(look).At)
+		image = r.life.image
 		doubted = rule != profile.KeepsState // The file may have been copied before the daemon had emptied it.
 	} else if p.stored != nil {
 		r.repeatChanges(p.since)
 	}
 	if r.automatic && doubted {
-		r.assumeTheWorse(now)
+		r.assumeTheWorse(image, now)
 	}
 }
 
@@ -87,15 +88,18 @@ func (r *Resolver) ranWritableSince(since int64) bool {
 	return since == keyset.Always
 }
 
-// assumeTheWorse is for a state that may have been forgotten. From its image alone, the resolver would have the other
-// keys again at the first set that verifies, and would fail if none does.
-func (r *Resolver) assumeTheWorse(now int64) {
-	learned := (r.store.Trusted | r.store.Pending) &^ r.life.image
-	if u := &r.evidence.unsure; signers(r.World.signedAt(now))&r.life.image != 0 {
+// assumeTheWorse is for a state that may have been forgotten. From the image of its next start, the resolver would have
+// the other keys again at the first set that verifies, and would fail if none does.
+func (r *Resolver) assumeTheWorse(image keyset.Keys, now int64) {
+	if off, until := keyset.Within(r.behaviour.Outages, now); off {
+		image &= r.behaviour.ImageAt(image, until)
+	}
+	learned := (r.store.Trusted | r.store.Pending) &^ image
+	if u := &r.evidence.unsure; signers(r.World.signedAt(now))&image != 0 {
 		u.ended |= learned
 		u.opaque = u.keys() != 0
 	} else if learned != 0 {
-		r.store.Seed(r.profile, r.supported, cmp.Or(r.store.Trusted&^learned, r.World.OtherKey()), false)
+		r.store.Seed(r.profile, r.supported, cmp.Or(r.store.Stored()&^learned, r.World.OtherKey()), false)
 		r.store.Resume()
 		r.blame.forgotten |= learned
 	}

@@ -84,6 +84,10 @@ func TestOnlyABINDThatRunsInAPauseDiscardsItsState(t *testing.T) {
 		{"bind, offline: [{at: 69d, for: 22d}]",
 			"{from: 70d, validation: 'off'}, {from: 90d, validation: enforcing}", "validates"},
 		{"bind-9.18, validation: 'off', observed_at: 80d, learned: [A, B]", "{from: 90d, validation: enforcing}", "fails"},
+		{"bind, anchors: [A, B], installs: [{at: 17d, anchors: [B]}]",
+			"{from: 9d, validation: 'off'}, {from: 34d, validation: enforcing}", "fails"},
+		{"bind, anchors: [A, B], offline: [{at: 48d, for: 61d}], installs: [{at: 79d, anchors: [A]}]",
+			"{from: 45d, validation: 'off'}, {from: 62d, validation: enforcing}", "fails"},
 		{"bind-9.20, validation: 'off', observed_at: 80d, learned: [A, B]",
 			"{from: 90d, validation: enforcing}", "validates"},
 	} {

@@ -33,7 +33,7 @@ func TestTheStartDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
 		for fields, want := range map[string]verdict.Verdict{
 			"":   verdict.Validates,
 			away: verdict.Unknown,
-			away + ", born: 2026-06-16, observed_at: 2026-10-01, learned: [A, B]": verdict.Unknown,
+			away + ", born: 2026-06-16, observed_at: 2026-10-01, learned: [A, B]": verdict.Fails,
 			away + ", born: 2027-01-02": verdict.Validates,
 			away + ", born: 2026-06-16": verdict.Fails,
 		} {
@@ -42,6 +42,23 @@ func TestTheStartDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
 			if got := records["switch"][0].Verdict; got != want {
 				t.Errorf("from %s, with %s: got %v, want %v", start, fields, got, want)
 			}
+		}
+	}
+}
+
+func TestAnObservationDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
+	const away = ", anchors: [A, B], offline: [{at: 9d, for: 55d}]"
+	for fields, want := range map[string]string{
+		"knot, born: 1d, observed_at: 5d":                          "validates",
+		"knot, born: 1d, observed_at: 5d, learned: [A, B]":         "validates",
+		"knot, born: -115d, observed_at: -5d, learned: [A, B]":     "fails",
+		"knot, observed_at: 5d, learned: [A, B]":                   "unknown",
+		"unbound, born: -300d, observed_at: -90d, learned: [A, B]": "validates",
+		"unbound, born: -380d, observed_at: -90d, learned: [A, B]": "fails",
+		"unbound, born: -500d, observed_at: -90d, learned: [A, B]": "unknown",
+	} {
+		if got := lastVerdict(t, "software: "+fields+away, ""); got != want {
+			t.Errorf("with %s the verdict is %s", fields, got)
 		}
 	}
 }
