@@ -128,8 +128,9 @@ func (im *inventoryImport) doubtFetched(row *hostRow) {
 		return
 	}
 	if row.widen("unbound-anchor wrote its anchors, so they may be lost with its state (give anchor_refresh)") {
+		image := jsonText(im.guessImage(r, anchors, im.Observed))
 		row.candidates = append(slices.Clone(row.candidates),
-			"{updates: "+cmp.Or(r.Updates, host.Manual)+", anchors: "+jsonText(im.guessImage(r, anchors, im.Observed))+"}")
+			"{updates: "+cmp.Or(r.Updates, host.Manual)+", anchors: "+image+"}")
 	}
 }
 
