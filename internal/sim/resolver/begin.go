@@ -86,7 +86,8 @@ const earliestShipping = 365 * input.Day
 // have done so since its birth, if it can still have them then. Otherwise a program that may forget such a key has to
 // learn it like any other (keeps_missing_for).
 func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
-	b, w, keeps := r.behaviour, r.World, r.profile.KeepsMissingFor
+	b, w := r.behaviour, r.World
+	keeps := r.profile.KeepsMissingFor
 	early := r.store.Stored() &^ (published | w.InitialSigners | w.OtherKey())
 	if early == 0 || keeps == 0 {
 		return
