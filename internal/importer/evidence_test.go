@@ -213,7 +213,7 @@ func TestADigestThatCannotBeComparedMayBeWrong(t *testing.T) {
 		o.Plan.Keys["new"] = must.Have(dnskey.Scan("", []byte(withKeys(". DS $NEWDS")))).Entries[0].Key
 		o.Fields = given{"anchors": "new"}
 	})
-	if rows["a"]["stated"] != "anchors" || rows["b"]["stated"] != "" {
+	if rows["a"]["stated"] != "anchors" || rows["b"]["stated"] != "none" {
 		t.Errorf("with the user's word, got %v", rows)
 	}
 }

@@ -98,7 +98,7 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 		row.writeDefaults()
 		im.preferFiles(row)
 		im.Rows = append(im.Rows, Row{ID: row.id, Cells: row.cells.complete(row.given)})
-		row.cells[sourceColumn] = row.source().String()
+		row.cells.sign(row.source().String())
 	}
 	im.noteRows(rows)
 	if err := im.noteOtherKeys(rows); err != nil {

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -81,6 +82,7 @@ func spellOut(want importer.Cells) {
 			defaults["forwarding"], defaults["max_reply"] = "pass", strconv.Itoa(software.MaxReply)
 		}
 	}
+	want["stated"] = cmp.Or(want["stated"], "none")
 	_, bare := want["BARE"]
 	for column, value := range defaults {
 		if _, stated := want[column]; !stated && !bare {

@@ -134,6 +134,11 @@ func (cells Cells) state(given Cells) {
 	}
 }
 
+// sign names the source of a complete row. The gate takes its settings for seen only if it says which were not.
+func (cells Cells) sign(source string) {
+	cells[sourceColumn], cells[statedColumn] = source, cmp.Or(cells[statedColumn], nameList(nil))
+}
+
 // complete adds what the user says, and drops the empty cells. A row that is not opaque needs no candidates.
 // What the user lists as assumed joins what the import has assumed.
 func (cells Cells) complete(given Cells) Cells {

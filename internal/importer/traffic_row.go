@@ -106,7 +106,7 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	} else if t.fetches {
 		cells.assume("learned")
 	}
-	cells["group"], cells[sourceColumn] = facts.Traffic, facts.Traffic
+	cells["group"] = facts.Traffic
 	cells[familyColumn] = "ipv4"
 	if t.ipv6 {
 		cells[familyColumn], cells["mtu"] = "ipv6", "1480" // Its header is 20 bytes longer.
@@ -143,7 +143,8 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	}
 	maps.Copy(cells, seen)
 	maps.DeleteFunc(given, func(field, _ string) bool { return seen[field] != "" })
-	return cells.complete(given)
+	cells.complete(given).sign(facts.Traffic)
+	return cells
 }
 
 func (im *trafficImport) pathOf(t traits) Cells {

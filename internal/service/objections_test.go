@@ -249,7 +249,8 @@ func TestAReasonForSomethingElseKeepsTheEarlierLimits(t *testing.T) {
 func TestAReasonWithoutASealAnswersNoObjectionThatReplacedAnother(t *testing.T) {
 	g := newGuarded(t, limitedPlan, "id,users\nisp,10000\nbank,500\n")
 	g.update("id,users\nbank,10\n")
-	for i, rows := range []string{"id,updates,observed_at,source\nbank,manual,5d,files\n", "id,users\nbank,500\n"} {
+	const seen = "id,updates,observed_at,source,stated\nbank,manual,5d,files,none\n"
+	for i, rows := range []string{seen, "id,users\nbank,500\n"} {
 		step := performed("revoke", 80)
 		step.Approval, step.Reason = g.update(rows).Approval, "agreed"
 		step.SealUnread = true

@@ -8,7 +8,8 @@ import (
 )
 
 func TestWhatIsRoutineTurnsOnWhatTheRecordHad(t *testing.T) {
-	const history = "id,edns,observed_at,source\nbank,1300,20d,files\nbank,1400,40d,files\n"
+	const history = "id,edns,observed_at,source,stated\nbank,1300,20d,files,none\nbank,1400,40d,files,none\n"
+	const fleet = "id,group,observed_at,source,stated\nbank,fleet-1,50d,traffic,none\n"
 	for name, c := range map[string]struct {
 		// The registered rows are followed by a routine update, and then by another or by a whole population.
 		registered, first, update, whole string
@@ -37,12 +38,22 @@ func TestWhatIsRoutineTurnsOnWhatTheRecordHad(t *testing.T) {
 			registered: "id,learned,observed_at\nbank,K1,45d\n", whole: "id,learned,observed_at\nbank,K1 K2,55d\n",
 		},
 		"a setting that a newer copy erases": {
-			registered: "id,edns,observed_at,source\nbank,1300,5d,files\n",
-			whole:      "id,edns,observed_at,source\nbank,1400,8d,files\n",
+			registered: "id,edns,observed_at,source,stated\nbank,1300,5d,files,none\n",
+			whole:      "id,edns,observed_at,source,stated\nbank,1400,8d,files,none\n",
 		},
-		"a fleet": {update: "id,group,observed_at,source\nbank,fleet-1,50d,traffic\n", routine: true},
-		"a cache that joins a fleet": {
-			registered: "id,upstream\nbank,\nshop,bank\n", update: "id,group,observed_at,source\nbank,fleet-1,50d,traffic\n",
+		"a fleet":                    {update: fleet, routine: true},
+		"a cache that joins a fleet": {registered: "id,upstream\nbank,\nshop,bank\n", update: fleet},
+		"a copy that does not say what was stated": {
+			first: history, update: "id,edns,observed_at,source\nbank,1232,30d,files\n",
+		},
+		"such a copy with only keys and repeats": {
+			first: history, update: "id,edns,learned,observed_at,source\nbank,1400,K1 K2,50d,files\n", routine: true,
+		},
+		"traffic that does not say what was stated": {update: "id,mtu,observed_at,source\nbank,1400,50d,traffic\n"},
+		"an own row that looks like a copy":         {update: "id,edns,assumed,observed_at\nbank,1400,learned,50d\n"},
+		"a doubt of TCP before the last capture": {
+			routine: true, update: "id,assumed,settings_before,observed_at,source,stated\n" +
+				"bank,no-tcp,\"[{at: 45d, changed_by: 45d, tcp: false}]\",50d,traffic,none\n",
 		},
 	} {
 		if c.registered == "" {

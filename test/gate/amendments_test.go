@@ -54,7 +54,7 @@ func makers() []maker {
 			}
 			continue
 		}
-		for _, way := range []string{"group", "registered", "undated", "dated", "files", "stated", "signal", "traffic"} {
+		for _, way := range []string{"group", "registered", "undated", "dated", "files", "stated", "signal", "traffic", "unsaid"} {
 			isMark := f.path[2] == "assumed" && (way == "signal" || way == "traffic") // There it only qualifies other cells.
 			if way == "group" || way == "dated" || len(f.path) == 3 && !isMark {
 				all = append(all, maker{way + " " + f.String(), func(r *record) (write, class) { return r.changeField(f, way) }})
@@ -173,8 +173,10 @@ func (r *record) changeField(f field, way string) (write, class) {
 		if !isLabel && name != "observed_at" {
 			row["stated"] = []any{name}
 		}
+	case "unsaid": // as from an earlier release's importer
+		row["source"] = "files"
 	case "files", "signal", "traffic":
-		row["source"] = way
+		row["source"], row["stated"] = way, []any{}
 		isOwnWord := way == "files" && value == "disabled" || way != "files" && value == "opaque"
 		c = routineIf(c == routine || isOwnWord || slices.Contains(strings.Fields(canSee[way]), name))
 		if isLook {
@@ -243,9 +245,10 @@ var otherMakers = []maker{
 		return update(routineIf(!outranksPromises), `{"id": "host#", "edns": 1232, "tcp": true, "observed_at": "65d"}`)(r)
 	}},
 	{"more users", update(routine, `{"id": "host#", "users": 9, "owner": "carl"}`)},
-	{"help that was seen", update(routine, `{"id": "client", "upstream": "none", "observed_at": "30d", "source": "files"}`)},
+	{"help that was seen", update(routine,
+		`{"id": "client", "upstream": "none", "observed_at": "30d", "source": "files", "stated": []}`)},
 	{"bad news that was seen", update(routine,
-		`{"id": "cache", "updates": "manual", "anchors": "K1", "observed_at": "40d", "source": "files"}`)},
+		`{"id": "cache", "updates": "manual", "anchors": "K1", "observed_at": "40d", "source": "files", "stated": []}`)},
 	{"more homes", whole(routine, grow(0))},
 	{"a later revocation", func(r *record) (write, class) {
 		next := r.clone()

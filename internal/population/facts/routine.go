@@ -107,21 +107,28 @@ func (f *Fact) beyond(others []Fact) bool {
 	return true
 }
 
-// isObserved reports whether one of a resolver's facts is dated, and is something that its source can see.
+// isObserved reports whether one of a resolver's facts is dated, and is something that its source can see. Beyond the
+// keys, its row must also have said what was stated: an earlier release's importer did not, nor does a row by hand.
 func (f *Fact) isObserved(all []Fact) bool {
-	marks := func(mark Fact) bool {
-		if mark.Field != fieldStated || mark.Source != f.Source {
-			return false
+	if !f.isDated() || f.With == wasSet {
+		return false
+	}
+	var saysWhatWasStated bool
+	for i := range all {
+		if mark := &all[i]; mark.Field == fieldStated && mark.Source == f.Source {
+			stated, isOfRow := StatedFields(&value.Row{value.Stated: mark.Value})&f.givenBy(), mark.Dates.sharedWith(f.Dates) != ""
+			if stated != 0 && isOfRow || stated&(1<<value.SeenBefore) != 0 { // Those looks have other dates.
+				return false
+			}
+			isEarlierTCP := f.Source == Signal && f.setting() == value.TCP && f.Dates.Last() < mark.Dates.Last()
+			saysWhatWasStated = saysWhatWasStated || isOfRow || isEarlierTCP // Captures give that its own days.
 		}
-		stated := StatedFields(&value.Row{value.Stated: mark.Value}) & f.givenBy()
-		// The looks in seen_before have other dates than their row.
-		return stated&(1<<value.SeenBefore) != 0 || stated != 0 && mark.Dates.sharedWith(f.Dates) != ""
 	}
 	switch {
-	case !f.isDated() || f.With == wasSet || slices.ContainsFunc(all, marks):
-		return false
 	case f.Field == fieldKeys, f.Field == fieldTraffic:
 		return true
+	case !saysWhatWasStated:
+		return f.isLook() && f.Source != Signal
 	case f.Source == Files || f.Source == Configuration:
 		return f.Field == fieldOwnTCP || f.bit()&seenInFiles != 0
 	}
