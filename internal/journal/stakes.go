@@ -45,7 +45,7 @@ type PastInstall struct {
 type Fall struct {
 	Seed uint64 `json:"seed"`
 	List string `json:"list"`
-	// Explained is set if the amendment gave a reason. Those resolvers then count with their new figures.
+	// Explained is only in commands up to format 6, where it marked an amendment with a reason.
 	Explained bool `json:"explained,omitempty"`
 }
 

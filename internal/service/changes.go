@@ -28,7 +28,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	if err != nil {
 		return amend, err
 	}
-	c := change{before, after, run.Inputs, run.Inputs, run.Saved, reason}
+	c := change{before, after, run.Inputs, run.Inputs, run.Saved}
 	c.to.Population = journal.Hash(after.manifest.Encode())
 	difference := l.comparer(ctx, c)
 	after.update = updateIn(c, run, difference)

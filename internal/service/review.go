@@ -14,7 +14,7 @@ type Reviewed struct {
 	Run journal.Run
 	// Judged has the forecast: the run itself, or its branch for another date.
 	Judged journal.Run
-	// MostUsers holds, by id, the users that resolvers had before amendments took some without a reason.
+	// MostUsers holds, by id, the users that resolvers had before amendments took some.
 	MostUsers map[string]int64
 }
 

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
@@ -14,8 +13,7 @@ type change struct {
 	before, after draft
 	from, to      journal.Inputs
 	// steps counts those that were saved before it.
-	steps  int
-	reason string
+	steps int
 }
 
 // stakesOf returns what a real rollover's amendments have left to be judged. Those of log format 4 and earlier saved
@@ -39,7 +37,7 @@ func (l *Local) stakesOf(ctx context.Context, run journal.Run) (stakes *journal.
 				stakes, unread = stakes.AfterIrreversible(entry.Reason), nil
 			}
 		case i > 0 && entry.Population != history.Entries[i-1].Population:
-			c := change{from: history.Entries[i-1].Inputs, to: entry.Inputs, steps: steps, reason: entry.Reason}
+			c := change{from: history.Entries[i-1].Inputs, to: entry.Inputs, steps: steps}
 			if err := l.recallChange(ctx, run, c, stakes); savesNothing(err) {
 				unread = append(unread, entry.Seq)
 			} else if err != nil {
@@ -77,8 +75,7 @@ func (l *Local) addStakes(
 			d, err = l.compare(ctx, c, seed)
 		}
 		if err == nil {
-			fall := journal.Fall{Seed: seed, Explained: strings.TrimSpace(c.reason) != ""}
-			err = l.addFalls(ctx, stakes, d.Falls, fall)
+			err = l.addFalls(ctx, stakes, d.Falls, seed)
 		}
 		if err != nil {
 			return 0, err

@@ -16,17 +16,13 @@ import (
 // estimates go up and down all the time. So each amendment saves whom it took users from, and the gate asks for a
 // reason only if a go would not stand with the failing and unknown resolvers at the most users that each has had.
 
-// addFalls saves the pieces of a population.Stakes, and lists each blob like the given fall.
-func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, fall journal.Fall) error {
-	if fall.Explained && len(stakes.Falls) == 0 {
-		return nil
-	}
+// addFalls saves the pieces of a population.Stakes on one seed.
+func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, seed uint64) error {
 	const shardsInBlob = 16
 	var blobs [][]byte
 	for some := range slices.Chunk(pieces, shardsInBlob) {
 		blobs = append(blobs, slices.Concat(some...))
-		fall.List = journal.Hash(blobs[len(blobs)-1])
-		stakes.Falls = append(stakes.Falls, fall)
+		stakes.Falls = append(stakes.Falls, journal.Fall{Seed: seed, List: journal.Hash(blobs[len(blobs)-1])})
 	}
 	if len(blobs) == 0 {
 		return nil
@@ -90,7 +86,7 @@ func (l *Local) lostOnSeed(
 	return nil, nil
 }
 
-// mostUsers returns the most that each resolver has had before a fall that no reason has explained since.
+// mostUsers returns the most that each resolver has had before a fall.
 func (l *Local) mostUsers(ctx context.Context, falls []journal.Fall, seed uint64) (map[string]int64, error) {
 	most := map[string]int64{}
 	for _, fall := range falls {
@@ -101,13 +97,7 @@ func (l *Local) mostUsers(ctx context.Context, falls []journal.Fall, seed uint64
 		if err != nil {
 			return nil, err
 		}
-		err = population.ReadFalls(list, func(id string, had int64) {
-			if fall.Explained {
-				delete(most, id)
-			} else {
-				most[id] = max(most[id], had)
-			}
-		})
+		err = population.ReadFalls(list, func(id string, had int64) { most[id] = max(most[id], had) })
 		if err != nil {
 			return nil, err
 		}

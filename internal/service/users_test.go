@@ -52,7 +52,7 @@ func TestTheGateCountsTheHarmedAtTheirMostUsers(t *testing.T) {
 			i, now := random.IntN(3), random.IntN(5)*40
 			request := service.AmendRequest{Run: "real"}
 			if now < users[i] && random.IntN(4) == 0 {
-				request.Reason, most[i] = "they moved", 0
+				request.Reason = "they moved"
 			}
 			users[i], most[i] = now, max(most[i], now)
 			request.Population = rows("")
@@ -84,6 +84,17 @@ func TestMovedUsersNeedAReasonOnlyIfTheirResolverFails(t *testing.T) {
 		if err := revokeWithoutReason(t, c); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("with %s updates, the gate says %v", updates, err)
 		}
+	}
+}
+
+func TestAnAmendmentsOwnReasonDoesNotAnswerForLostUsers(t *testing.T) {
+	c := switched(t, inventory("id,users\nisp,500\nbank,500"))
+	for _, update := range []string{"id,users\nbank,1", "id,learned,observed_at\nbank,K1,70d"} {
+		must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory(update), Reason: "a census"}))
+		c.Compute(t, "real")
+	}
+	if err := revokeWithoutReason(t, c); !strings.Contains(fmt.Sprint(err), causeLostUsers) {
+		t.Errorf("the gate says %v", err)
 	}
 }
 

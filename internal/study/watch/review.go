@@ -80,7 +80,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	return err
 }
 
-// sendersOf also has the resolvers that an amendment has dropped without a reason.
+// sendersOf also has the resolvers that an amendment has dropped.
 func sendersOf(
 	ctx context.Context, svc service.Service, of service.Reviewed, names []string,
 ) (map[string]*records.Sender, error) {
