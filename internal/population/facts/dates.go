@@ -135,6 +135,12 @@ func (d Dates) followedBy(later Dates) (_ Dates, isLater bool) {
 }
 
 func (d Dates) without(other Dates) Dates {
+	switch {
+	case d == other:
+		return ""
+	case d == "" || other == "":
+		return d
+	}
 	runs := d.appendRuns(make([]run, 0, 16))
 	for _, gone := range other.appendRuns(make([]run, 0, 16)) {
 		for i, r := range runs {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -28,7 +29,9 @@ const FleetPrefix = "fleet-"
 
 // NotRoutine returns the fields in which a record differs from an earlier one by more than routine changes.
 func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
-	before, after := w.standing(nil, was), w.standing(nil, is)
+	const ofARow = 8
+	before := w.standing(make([]Fact, 0, len(was.Facts)+ofARow), was)
+	after := w.standing(make([]Fact, 0, len(is.Facts)+ofARow), is)
 	replaced := was.Registered != nil && is.Registered != nil && *was.Registered != *is.Registered
 	for _, f := range before {
 		mayGo := replaced && f.Turn == turnRegistered
@@ -36,7 +39,7 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 			fields |= f.bit()
 		}
 	}
-	var observed, stated []Fact
+	observed, stated := make([]Fact, 0, ofARow), make([]Fact, 0, ofARow)
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
@@ -54,17 +57,17 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 	for i := range observed {
 		observed[i].Turn = 0
 	}
-	inEffect := w.Derive(was)
 	fields = w.differing(new(w.Derive(was.with(observed))), new(w.Derive(is)))
 	if replaced && !slices.ContainsFunc(stated, func(f Fact) bool { return f.isLook() }) {
 		for _, f := range lookFields { // These still have the looks that were renewed.
 			fields &^= 1 << f
 		}
 	}
+	inEffect := sync.OnceValue(func() *Derived { return new(w.Derive(was)) })
 	for _, f := range stated {
 		known := func(other Fact) bool { return other.Field == f.Field && other.Value == f.Value }
 		if f.Field < value.FieldCount && f.Field != value.Assumed && !slices.ContainsFunc(before, known) &&
-			!w.spellsAlike(&inEffect, int(f.Field), f.Value) {
+			!w.spellsAlike(inEffect(), int(f.Field), f.Value) {
 			fields |= f.bit()
 		}
 	}
