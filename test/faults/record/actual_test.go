@@ -28,7 +28,7 @@ func realStory() *story {
 		// 14
 		{
 			Kind: "amend", Note: "loosen", Plan: "plan-1", Supersedes: []int{2, 9, 13},
-			Loosens: []string{"removed the limits"},
+			Loosens: []string{"removed the limits"}, NotRoutine: []string{"the limits"},
 		},
 	}}}
 	planned := truth{}.Report(Inputs{Plan: 2}).Phases
@@ -45,7 +45,7 @@ func realStory() *story {
 	s.add("loosen", Call{Kind: Amend, Inputs: Inputs{Population: Keep}}) // its plan has the date that was planned
 	s.add("loosened", Call{
 		Kind: ReadReport, Report: &Report{
-			Resolvers: 3, Phases: blank, Amendments: []Amendment{{[]string{"removed the limits"}}},
+			Resolvers: 3, Phases: blank, Amendments: []Amendment{{[]string{"removed the limits"}, true}},
 		},
 	})
 	s.lengths[s.add("last journal", Call{Kind: ReadJournal})] = final

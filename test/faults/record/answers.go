@@ -31,7 +31,6 @@ type Entry struct {
 	Plan       string   `json:"plan"`
 	Population string   `json:"population"`
 	Seed       uint64   `json:"seed"`
-	Model      string   `json:"model,omitempty"`
 	Through    string   `json:"through,omitempty"`
 	Parent     string   `json:"parent,omitempty"`
 	ParentHead string   `json:"parent_head,omitempty"`
@@ -43,6 +42,8 @@ type Entry struct {
 	Reason     string   `json:"reason,omitempty"`
 	Loosens    []string `json:"loosens,omitempty"`
 	Changes    []string `json:"changes,omitempty"`
+	Routine    bool     `json:"routine,omitempty"`
+	NotRoutine []string `json:"not_routine,omitempty"`
 	Amendment  string   `json:"amendment,omitempty"`
 	Approves   string   `json:"approves,omitempty"`
 	Approvers  []string `json:"approvers,omitempty"`
@@ -52,10 +53,6 @@ type Entry struct {
 
 	text string // as received, without white space
 }
-
-// hasEarlierRules reports whether the entry is of the last release, whose gate knew no routine amendments. There a
-// phase stayed at stake until it was a go.
-func (e Entry) hasEarlierRules() bool { return e.Model == "6" }
 
 // Seal is what a report entry or a safe point vouches for.
 type Seal struct {
@@ -116,7 +113,8 @@ type SeedOutcome struct {
 
 // Amendment is one that a report shows because it made a go easier to get.
 type Amendment struct {
-	Changes []string `json:"changes"`
+	Changes    []string `json:"changes"`
+	NotRoutine bool     `json:"not_routine,omitempty"`
 }
 
 func (r *Report) everyPhase() []Phase { return slices.Concat(r.Phases, r.Forecast) }

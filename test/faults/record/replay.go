@@ -160,8 +160,11 @@ func (r *replayer) amend(inputs Inputs) {
 	if loosens != (len(r.entry.Loosens) > 0) {
 		r.fail(Visible, "is wrong about what it loosens")
 	}
-	r.hasEarlierRules = r.entry.hasEarlierRules()
-	if loosens && r.actual {
+	isClassed := r.actual && inputs != r.inputs // Of the clients' amendments, just those that loosen are not routine.
+	if r.entry.Routine != (isClassed && !loosens) || len(r.entry.NotRoutine) > 0 != (isClassed && loosens) {
+		r.fail(Visible, "is wrong about being routine")
+	}
+	if isClassed && loosens {
 		r.notRoutine++
 	}
 	r.loosened = r.shown(r.loosened, r.entry)
@@ -232,7 +235,7 @@ func (r *replayer) checkGate() {
 	if r.actual && r.entry.Reason == "" && r.turned != nil {
 		r.fail(Gated, "gives no reason after an amendment turned a phase into a go")
 	}
-	if r.entry.Reason == "" && r.notRoutine > 0 && !r.entry.hasEarlierRules() {
+	if r.entry.Reason == "" && r.notRoutine > 0 {
 		r.fail(Gated, "gives no reason after an amendment that is not routine")
 	}
 	if r.actual && r.lacksSeal(r.cause, read) {

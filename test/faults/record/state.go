@@ -20,8 +20,6 @@ type state struct {
 	forecasts map[int]Entry // as seals, for the steps to come
 	undated   *state        // between a date and its step, which nobody may see: the state before
 	since     sinceStep
-	// hasEarlierRules is that of its last amendment.
-	hasEarlierRules bool
 
 	cancelled *Call
 	unseen    bool // it stands for any reports that were sealed between the last read of the journal and the deletion

@@ -39,9 +39,7 @@ func (r *replayer) checkTurnsTold(later []Entry) {
 	if slices.ContainsFunc(r.stakes, func(s stake) bool { return s.binding && r.isGo(s.phase) }) {
 		r.fail(Visible, "leaves a turn untold")
 	}
-	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), func(s stake) bool {
-		return r.isGo(s.phase) || !s.amendment.hasEarlierRules()
-	})
+	r.stakes = nil
 }
 
 func (r *replayer) isGo(phase int) bool { return r.trueSeal(phase).Decision == "go" }
@@ -52,7 +50,7 @@ func (r *replayer) turn(phase int) {
 	named := func(s stake) bool { return won(s) && s.phase == phase }
 	// A branch has its parent's stakes too.
 	inherited := r.runs[r.run].entries[0].Kind == "branch" && r.entryWithHash(r.entry.Amendment).Kind == "amend"
-	staked := slices.ContainsFunc(r.stakes, named) || inherited || r.followsASetback()
+	staked := slices.ContainsFunc(r.stakes, named) || inherited
 	if !staked || !r.complete(r.state) || !r.isGo(phase) {
 		r.fail(Visible, "tells of a turn that did not happen")
 	}
@@ -62,26 +60,6 @@ func (r *replayer) turn(phase int) {
 		return !slices.Contains(told, step) && !slices.Contains(r.turned, step)
 	})
 	r.loosened = r.shown(r.loosened, r.entry)
-}
-
-// followsASetback reports whether a turn's phase had been no go before its amendment, which was not exempt,
-// and whether a date has changed along with that or since. The phase may then have been a go in between.
-func (r *replayer) followsASetback() bool {
-	entries := r.runs[r.run].entries[:r.entry.Seq]
-	at := slices.IndexFunc(entries, func(e Entry) bool { return e.Kind == "amend" && e.Hash == r.entry.Amendment })
-	if at < 1 || !entries[at].hasEarlierRules() {
-		return false
-	}
-	before := entries[at-1]
-	planChanges := func(e Entry) int {
-		was, _, _ := r.truth.Identify(before.Plan, before.Population)
-		plan, _, _ := r.truth.Identify(e.Plan, e.Population)
-		return was ^ plan
-	}
-	isSetback := func(e Entry) bool { return e.Step == r.entry.Step && e.Seal != Seal{} && e.Seal.Decision != "go" }
-	hasOtherDates := func(e Entry) bool { return planChanges(e)&^r.script.OtherLimits() != 0 }
-	exempt := entries[at].Population == before.Population && planChanges(entries[at])&r.script.OtherLimits() == 0
-	return !exempt && slices.ContainsFunc(entries[:at], isSetback) && slices.ContainsFunc(entries[at:], hasOtherDates)
 }
 
 // A notice is an amendment that reports must show.
@@ -126,6 +104,6 @@ func (c *checker) entryWithHash(hash string) Entry {
 // shows reports whether a report has just these notices, phrase for phrase.
 func (r *Report) shows(notices []notice) bool {
 	return slices.EqualFunc(r.Amendments, notices, func(a Amendment, n notice) bool {
-		return slices.Equal(a.Changes, n.phrases)
+		return slices.Equal(a.Changes, n.phrases) && a.NotRoutine == (len(n.amendment.NotRoutine) > 0)
 	})
 }

@@ -13,7 +13,7 @@ func turnStory() *story {
 		result("report", 0, 0, 0), result("forecast", 1, 1, 0), result("forecast", 2, 2, 0),
 		{Kind: "step", Step: "switch", Note: "switch", Plan: "plan-0", Performed: "Monday"}, // 5
 		result("report", 1, 1, 0), result("safe-point", 2, 1, 0),
-		{Kind: "amend", Note: "limit", Plan: "plan-2", Supersedes: []int{2, 4, 6, 7}, Changes: []string{changed}}, // 8
+		{Kind: "amend", Note: "limit", Plan: "plan-2", Supersedes: []int{2, 4, 6, 7}, Changes: []string{changed}, Routine: true},
 		result("report", 0, 0, 2), result("report", 1, 1, 2), result("forecast", 2, 2, 2),
 		{Kind: "turn", Step: "baseline", Plan: "plan-2", Changes: []string{turned}}, // 12
 		result("safe-point", 2, 1, 2),
@@ -23,7 +23,7 @@ func turnStory() *story {
 	phases := truth{}.Report(Inputs{Plan: 2}).Phases
 	read := &Report{
 		Resolvers: 3, Phases: phases[:2], Forecast: phases[2:], Seal: "seal", Decision: "go",
-		Amendments: []Amendment{{[]string{changed, turned}}},
+		Amendments: []Amendment{{Changes: []string{changed, turned}}},
 	}
 
 	s.add("register", Call{Kind: Rehearse, Actual: true})
@@ -57,36 +57,41 @@ func TestDoctoredTurnsFail(t *testing.T) {
 	})
 }
 
-// setbackStory has a switch that is no go, and then turns into one. A later amendment leaves it a go, but changes the
-// population and a date, which may hide that it would be no go again.
-func setbackStory() *replayer {
-	entries := []Entry{
-		result("report", 1, 1, 0), result("report", 1, 1, 3),
-		{Kind: "amend", Hash: "amendment", Plan: "plan-2", Population: "other", Model: "6"},
-		{Kind: "turn", Seq: 4, Step: "switch", Plan: "plan-2", Amendment: "amendment"},
+// undoneStory has the limits removed and put back before any report, so that nothing but that speaks against the step.
+func undoneStory() *story {
+	removed := []string{"removed the limits"}
+	s := &story{calls: map[string]*Call{}, lengths: map[*Call]int{}, journals: map[string][]Entry{"run": {
+		{Kind: "register", Note: "register", Plan: "plan-2", Actual: true},
+		{Kind: "step", Step: "switch", Note: "switch", Plan: "plan-2"},
+		{Kind: "amend", Note: "loosen", Plan: "plan-0", Loosens: removed, NotRoutine: []string{"the limits"}}, // 3
+		{Kind: "amend", Note: "undo", Plan: "plan-2", Routine: true},
+		result("report", 0, 0, 2), result("report", 1, 1, 2), result("forecast", 2, 2, 2), result("safe-point", 2, 1, 2),
+		{Kind: "step", Step: "revoke", Note: "revoke", Plan: "plan-2", Reason: "agreed"}, // 9
+	}}}
+	phases := truth{}.Report(Inputs{Plan: 2}).Phases
+	read := &Report{
+		Resolvers: 3, Phases: phases[:2], Forecast: phases[2:], Seal: "seal", Decision: "go",
+		Amendments: []Amendment{{removed, true}},
 	}
-	entries[1].Seal.Decision = "go"
-	c := &checker{script: script, truth: truth{}, runs: map[string]*history{"run": {entries: entries}}}
-	return &replayer{checker: c, run: "run", entry: entries[3]}
+
+	s.add("register", Call{Kind: Rehearse, Actual: true, Inputs: Inputs{Plan: 2}})
+	s.add("switch", Call{Kind: Step, Phase: 1})
+	s.add("loosen", Call{Kind: Amend, Inputs: Inputs{Population: Keep}})
+	s.add("undo", Call{Kind: Amend, Inputs: Inputs{Plan: 2, Population: Keep}})
+	s.add("read", Call{Kind: ReadReport, Report: read})
+	s.add("no reason", Call{Kind: Step, Phase: 2, Saw: read, Outcome: Refused})
+	s.add("revoke", Call{Kind: Step, Phase: 2, Saw: read, Reason: "agreed"})
+	s.lengths[s.add("last journal", Call{Kind: ReadJournal})] = final
+	return s
 }
 
-func TestDoctoredSetbacksExcuseNoTurn(t *testing.T) {
-	if !setbackStory().followsASetback() {
-		t.Fatal("the honest turn is not accepted")
-	}
-	for name, doctor := range map[string]func([]Entry){
-		"it was always a go":      func(e []Entry) { e[0].Seal.Decision = "go" },
-		"another phase was no go": func(e []Entry) { e[0].Step = "baseline" },
-		"the setback came later":  func(e []Entry) { copy(e, []Entry{e[1], e[2], e[0]}) },
-		"only a date has changed": func(e []Entry) { e[2].Population = "" },
-		"no date has changed":     func(e []Entry) { e[1].Plan = "plan-2" },
-		"it is of this release":   func(e []Entry) { e[2].Model = "7" },
-		"it names another entry":  func(e []Entry) { e[2].Kind = "step" },
-	} {
-		r := setbackStory()
-		doctor(r.runs["run"].entries)
-		if r.followsASetback() {
-			t.Errorf("%s: the turn is accepted", name)
-		}
-	}
+func TestDoctoredClassesFail(t *testing.T) {
+	tryDoctorings(t, undoneStory, []doctoring{
+		{"it needs no reason", Gated, "not routine", func(s *story) { s.entry(9).Reason, s.calls["revoke"].Reason = "", "" }},
+		{"it passes for routine", Visible, "being routine", func(s *story) { s.entry(3).NotRoutine = nil }},
+		{"its undoing does not", Visible, "being routine", func(s *story) { s.entry(4).Routine = false }},
+		{"the report does not say so", Visible, "does not show", func(s *story) {
+			s.calls["read"].Report.Amendments[0].NotRoutine = false
+		}},
+	})
 }

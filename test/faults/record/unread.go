@@ -24,7 +24,7 @@ func (c *checker) objections(s state) (all []string) {
 	if s.turned != nil {
 		all = append(all, fmt.Sprint("turned ", s.turned))
 	}
-	if s.notRoutine > 0 && !s.hasEarlierRules {
+	if s.notRoutine > 0 {
 		all = append(all, fmt.Sprint(s.notRoutine, " are not routine"))
 	}
 	return all

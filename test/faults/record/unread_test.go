@@ -8,7 +8,7 @@ func unreadStory() *story {
 		{Kind: "register", Note: "register", Plan: "plan-1", Actual: true},
 		{Kind: "step", Step: "switch", Note: "switch", Plan: "plan-1"},
 		result("report", 0, 0, 1), result("report", 1, 1, 1), result("forecast", 2, 2, 1),
-		{Kind: "amend", Note: "amend", Actor: "bob", Plan: "plan-0", Supersedes: []int{4, 5}}, // 6
+		{Kind: "amend", Note: "amend", Actor: "bob", Plan: "plan-0", Supersedes: []int{4, 5}, Routine: true}, // 6
 		result("report", 1, 1, 0), result("forecast", 2, 2, 0), result("safe-point", 2, 1, 0),
 		{Kind: "step", Step: "revoke", Note: "revoke", Plan: "plan-0", Reason: "urgent"},
 	}}}
