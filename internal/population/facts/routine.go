@@ -119,7 +119,8 @@ func (f *Fact) isObserved(all []Fact) bool {
 	var saysWhatWasStated bool
 	for i := range all {
 		if mark := &all[i]; mark.Field == fieldStated && mark.Source == f.Source {
-			stated, isOfRow := StatedFields(&value.Row{value.Stated: mark.Value})&f.givenBy(), mark.Dates.sharedWith(f.Dates) != ""
+			stated := StatedFields(&value.Row{value.Stated: mark.Value}) & f.givenBy()
+			isOfRow := mark.Dates.sharedWith(f.Dates) != ""
 			if stated != 0 && isOfRow || stated&(1<<value.SeenBefore) != 0 { // Those looks have other dates.
 				return false
 			}
