@@ -75,7 +75,7 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 	if err != nil {
 		return nil, err
 	}
-	gathered, v := gathering{reader: to}, &reviser{carried: map[string]facts.Set{}}
+	gathered, all := gathering{reader: to}, map[string]facts.Set{}
 	var mu sync.Mutex
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		var rows []row
@@ -94,25 +94,45 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 		})
 		mu.Lock()
 		defer mu.Unlock()
-		maps.Copy(v.carried, carried)
+		maps.Copy(all, carried)
 		return cmp.Or(err, gathered.add(rows, names.Upstreams, nil))
 	})
 	if err != nil {
 		return nil, err
 	}
 	registered, err := r.combineWith(to)
-	if err == nil {
-		v.from, err = r.with(registered)
-	}
-	if err != nil || len(v.carried) == 0 {
-		return v.from, err
-	}
-	p, _, err := v.revise(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	p.Manifest.LostRepeats = p.Manifest.LostRepeats || len(versions) > 1
+	bare, err := r.with(registered)
+	if err != nil {
+		return nil, err
+	}
+	p, err := r.giveFacts(ctx, bare, all, versions)
+	if err != nil {
+		return nil, err
+	}
 	return r.with(p)
+}
+
+// giveFacts returns the population of another roster, which has no facts, with some of this one's.
+func (r *Roster) giveFacts(
+	ctx context.Context, to *Roster, carried map[string]facts.Set, versions []Version,
+) (p *Population, err error) {
+	if p = to.unsaved; len(carried) > 0 {
+		if p, _, err = (&reviser{from: to, carried: carried}).revise(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	p.Manifest.BlurredUntil = r.manifest.BlurredUntil
+	if len(versions) > 1 {
+		var until int64
+		for _, set := range carried {
+			until = max(until, set.Until())
+		}
+		p.Manifest.BlurredUntil = &until
+	}
+	return p, nil
 }
 
 // eachUnmerged visits the records of the inventory's i-th chunk.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -104,7 +103,7 @@ func (r *Roster) isAmbiguous(name string) bool {
 	return isResolver && isGroup && (r.groups[g].size > 1 || r.groups[g].member(0) != index)
 }
 
-// RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order.
+// RepeatedBy reports whether an extension adds nothing but mends that are still the last word of their owners.
 // Mends have no names, so Extend cannot refuse them as it does a repeat of anything else.
 func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	known := r.manifest.Mends
@@ -112,12 +111,9 @@ func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	if extended.Items() != r.manifest.Items()+len(added) {
 		return false
 	}
-	for from := 0; from+len(added) <= len(known); from++ {
-		if reflect.DeepEqual(known[from:from+len(added)], added) {
-			return true
-		}
-	}
-	return false
+	known = slices.DeleteFunc(slices.Clone(known), func(m Mend) bool { return !slices.ContainsFunc(added, m.meets) })
+	return len(added) <= len(known) && slices.EqualFunc(known[len(known)-len(added):], added,
+		func(a, b Mend) bool { return a.partOf(b) && b.partOf(a) })
 }
 
 // Items counts the resolvers, profiles and mends. Every extension raises it.
@@ -133,7 +129,7 @@ func (m *Manifest) Items() int {
 func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...).within(ctx)
 	to.files, to.storedGroups = []string{storedName}, r.groupNames
-	to.Manifest.Mends, to.Manifest.LostRepeats = slices.Clone(r.manifest.Mends), r.manifest.LostRepeats
+	to.Manifest.Mends, to.Manifest.BlurredUntil = slices.Clone(r.manifest.Mends), r.manifest.BlurredUntil
 	for _, p := range r.manifest.Profiles {
 		to.profiles[p.Name] = &writtenProfile{CustomProfile: p, file: storedName}
 	}

@@ -49,8 +49,9 @@ type Manifest struct {
 	// Facts holds what updates have added to the inventory, and CacheFacts a copy of that for the caches.
 	Facts      store.Stack `json:"facts,omitempty"`
 	CacheFacts store.Stack `json:"cache_facts,omitempty"`
-	// LostRepeats is set if it has had updates in a format that kept no trace of undated rows which changed nothing.
-	LostRepeats bool `json:"lost_repeats,omitempty"`
+	// BlurredUntil is set if it has had updates in a format that kept no trace of what a row only repeated.
+	// None of their facts is later than that second since 1970.
+	BlurredUntil *int64 `json:"blurred_until,omitempty"`
 	// Mends alone keeps the order in which it was written, since a later one wins.
 	Mends []Mend `json:"mends,omitempty"`
 }

@@ -95,10 +95,11 @@ func (d *drawing) observedAt(room *Resolver) int64 {
 	return at
 }
 
-// CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners.
+// CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners,
+// and as often. One more copy would bring back a date that has slipped.
 func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
 	for i, m := range r.manifest.Mends {
-		if r.earliest(&r.mends[i]) < present && !slices.ContainsFunc(known.Mends, m.partOf) {
+		if r.earliest(&r.mends[i]) < present && m.copiesIn(r.manifest.Mends[:i+1]) > m.copiesIn(known.Mends) {
 			date := input.FormatDate(time.Unix(r.start+present, 0).UTC())
 			return fault.BadInputf("mend %d would act before %s, which has passed", i+1, date).
 				WithFix("give it `from: %s` or later; enter what is already done as rows with `observed_at`", date)
@@ -110,16 +111,27 @@ func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
 // partOf reports whether another mend promises the same, for these owners at least.
 func (m Mend) partOf(other Mend) bool { return len(m.without(other).Owners) == 0 }
 
+func (m Mend) copiesIn(mends []Mend) int {
+	return len(mends) - len(slices.DeleteFunc(slices.Clone(mends), m.partOf))
+}
+
+// meets reports whether two mends have an owner in common.
+func (m Mend) meets(other Mend) bool { return len(m.ownersBeside(other)) < len(m.Owners) }
+
 // without leaves out the owners for whom another mend promises the same.
 func (m Mend) without(other Mend) Mend {
 	if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {
-		named := map[string]bool{}
-		for _, owner := range other.Owners {
-			named[norm.NFC.String(owner)] = true
-		}
-		m.Owners = slices.DeleteFunc(slices.Clone(m.Owners), func(o string) bool { return named[norm.NFC.String(o)] })
+		m.Owners = m.ownersBeside(other)
 	}
 	return m
+}
+
+func (m Mend) ownersBeside(other Mend) []string {
+	named := map[string]bool{}
+	for _, owner := range other.Owners {
+		named[norm.NFC.String(owner)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(m.Owners), func(o string) bool { return named[norm.NFC.String(o)] })
 }
 
 // withoutPromises returns the roster without the mends of a file, for the owners that it names.

@@ -175,3 +175,21 @@ func TestAPromiseIsRetractedForTheOwnersThatAFileNames(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOwnersLastPromiseIsARepeat(t *testing.T) {
+	const early, late = "{owners: [port], from: 10d, tcp: true},", "{owners: [mill, port], from: 40d, tcp: true},"
+	const stranger = "{owners: [dock], from: 5d, tcp: true},"
+	for known, want := range map[string]bool{
+		late: true, early + late + stranger: true, late + early: false, early: false, "": false,
+	} {
+		r := mendedClocks(known)
+		extended := must.Have(r.Extend(t.Context(), population.Source{Name: "m.yaml", Data: []byte("mends: [" + late + "]")}))
+		if r.RepeatedBy(extended.Manifest) != want {
+			t.Errorf("after %s it is a repeat: %v", known, !want)
+		}
+	}
+	slipped := must.Have(combine("i.csv", clocks, "m.yaml", "mends: ["+early+late+"]")).Manifest
+	if mendedClocks(early+late+early).CheckNewMends(slipped, 30*day) == nil {
+		t.Error("a date that has slipped and passed is promised again")
+	}
+}

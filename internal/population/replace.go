@@ -35,32 +35,40 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 				return fault.BadInputf("%s has facts, which a generated resolver cannot keep", input.Quote(id)).
 					WithFix("give it a row in an inventory, or give the group another name")
 			}
-			kept := updatedRow{copyOf(id, record, 0), slices.Clone(record.Facts)}
+			own := updatedRow{copyOf(id, record, 0), slices.Clone(record.Facts)}
 			mu.Lock()
 			defer mu.Unlock()
-			updated[id] = kept
+			updated[id] = own
 			return nil
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	v := &reviser{from: next, carried: map[string]facts.Set{}}
+	kept := map[string]facts.Set{}
 	err = parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
 		carried, err := next.remainingIn(i, updated)
 		mu.Lock()
 		defer mu.Unlock()
-		maps.Copy(v.carried, carried)
+		maps.Copy(kept, carried)
 		return err
 	})
-	if err != nil || len(v.carried) == 0 {
-		return nil, err
-	}
-	p, _, err := v.revise(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	p.Manifest.LostRepeats = r.manifest.LostRepeats || len(versions) > 1
+	maps.DeleteFunc(updated, func(id string, _ updatedRow) bool { return kept[id] != nil })
+	id, spelling, err := next.respelled(ctx, slices.Sorted(maps.Keys(updated)))
+	if id != "" {
+		return nil, fault.BadInputf("%s would lose the facts that the run has for %s", input.Quote(spelling),
+			input.Quote(id)).WithFix("write the id as the run has it")
+	}
+	if err != nil || len(kept) == 0 {
+		return nil, err
+	}
+	p, err := r.giveFacts(ctx, next, kept, versions)
+	if err != nil {
+		return nil, err
+	}
 	p.checked = "" // The facts may name a cache or a program that has gone.
 	return p, nil
 }

@@ -61,3 +61,17 @@ func TestANewPopulationIsRefusedRatherThanLoseAFact(t *testing.T) {
 		t.Error("a generated resolver takes the place of one with facts")
 	}
 }
+
+func TestANewPopulationLosesNoFactToAnotherSpelling(t *testing.T) {
+	for was, is := range map[string]string{
+		"ns.example": "NS.example.", "2001:db8::1": "2001:DB8:0::1", "caf\u00e9": "cafe\u0301",
+		"b\u00fccher.example": "xn--bcher-kva.example", "192.0.2.1": "::ffff:192.0.2.1",
+	} {
+		for _, ids := range [][2]string{{was, is}, {is, was}} {
+			r := after(t, "id\n"+ids[0]+"|id,updates\n"+ids[0]+",manual")
+			if _, err := replaced(t, r, "i.csv", "id\n"+ids[1]); err == nil || !strings.Contains(err.Error(), "would lose") {
+				t.Errorf("%q: got %v", ids, err)
+			}
+		}
+	}
+}

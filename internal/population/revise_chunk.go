@@ -86,10 +86,10 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
 		}
 	}
-	if last := &rows[len(rows)-1]; v.retracts(last) && world.Empties(known, record) {
-		return fault.BadInputf("%s: that would take back all of the row with which it was registered",
-			input.Quote(last.id)).At(v.files[last.file], int(last.line)).
-			WithFix("retract only the wrong cells, or give the right row with --update in the same command")
+	if last := &rows[len(rows)-1]; v.retracts(last) {
+		if err := world.CheckLeft(known, record); err != nil {
+			return value.Within(input.Quote(last.id), err).At(v.files[last.file], int(last.line))
+		}
 	}
 	if slices.Equal(record.Facts, known.Facts) {
 		return nil

@@ -146,7 +146,7 @@ func (r *Roster) prepare() error {
 	r.searched = newSearched()
 	if r.planned {
 		r.world = facts.NewWorld(facts.OutlineOf(r.timeline), r.profileNamed)
-		r.world.Promises, r.world.LostRepeats = len(r.manifest.Mends) > 0, r.manifest.LostRepeats
+		r.world.Promises, r.world.BlurredUntil = len(r.manifest.Mends) > 0, r.manifest.BlurredUntil
 	}
 	if err := r.findOrigin(); err != nil {
 		return err

@@ -180,23 +180,30 @@ func (c *recordReader) canRetract(id string, r *row) bool {
 func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 	var newcomers []string
 	for _, c := range changes {
-		if c.Added && strings.ContainsFunc(c.ID, hasSpellings) {
+		if c.Added {
 			newcomers = append(newcomers, c.ID)
 		}
 	}
-	first, known := len(newcomers), ""
-	err := v.from.Sources(ctx, newcomers, nil).Each(ctx, func(source int, listing *Shard, i int) {
-		// Any row but a signal may give an address within a prefix a row of its own.
-		if id := string(listing.AppendID(nil, i)); source < first && PlainID(id) == PlainID(newcomers[source]) {
-			first, known = source, id
-		}
-	})
+	id, known, err := v.from.respelled(ctx, newcomers)
 	if err != nil || known == "" {
 		return err
 	}
-	row := rowsWithin(v.news, store.Range{From: newcomers[first]})[0]
+	row := rowsWithin(v.news, store.Range{From: id})[0]
 	return fault.BadInputf("%s is new, but the run has %s", input.Quote(row.id), input.Quote(known)).
 		At(v.files[row.file], int(row.line)).WithFix("write the id as the run has it")
+}
+
+// respelled finds the first of some ids that the roster has only in another spelling. It overwrites the list.
+func (r *Roster) respelled(ctx context.Context, ids []string) (id, spelling string, _ error) {
+	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.ContainsFunc(id, hasSpellings) })
+	first := len(ids)
+	err := r.Sources(ctx, ids, nil).Each(ctx, func(source int, listing *Shard, i int) {
+		// Any row but a signal may give an address within a prefix a row of its own.
+		if own := string(listing.AppendID(nil, i)); source < first && PlainID(own) == PlainID(ids[source]) {
+			first, id, spelling = source, ids[source], own
+		}
+	})
+	return id, spelling, err
 }
 
 func hasSpellings(r rune) bool { return r == '.' || r == ':' || isBeyondASCII(r) }

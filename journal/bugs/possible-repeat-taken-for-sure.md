@@ -15,6 +15,6 @@ Found by: random histories of four dated updates, two of them under 2ef3e40e, he
 
 From d9cac0c3 and 2c2f673d, none of 2,000 did before the fix.
 
-**Left open.** The one is not traced. In each of the five, a row had an earlier date than the row before it. That release took it for a correction, and the carry-over follows it, where a fresh record keeps both. To bring the first row back was not tried, since it would also bring back every mistake that was corrected in that way.
+The rest are traced in [a later entry](backdated-row-erased-a-history.md).
 
 **Test.** `TestAMergedUpdateMayHaveRepeatedASetting`.

@@ -54,7 +54,17 @@ func TestARecordWithUpdatesAndSignalsTakesMore(t *testing.T) {
 		{"--retract", signals + "looked,signal,K1,2021-05-19", map[string]string{"looked": "validates"}},
 	} {
 		check(t, os.WriteFile(file, []byte(step.rows), 0o600))
-		rollcall(t, data, "amend", "real", step.flag, file, "--reason", "The owner has answered")
+		args := []string{"amend", "real", step.flag, file, "--reason", "The owner has answered"}
+		if step.flag == "--retract" { // Another file of that release may have given the same.
+			var said bytes.Buffer
+			if code := cli.Main(append(args, "--data", data), &said, &said); code != 2 {
+				t.Errorf("bad news is retracted alone, with exit code %d: %s", code, &said)
+			}
+			rest := filepath.Join(dir, "rest.csv")
+			check(t, os.WriteFile(rest, []byte("id\nlooked"), 0o600))
+			args = append(args, "--update", rest)
+		}
+		rollcall(t, data, args...)
 		maps.Copy(want, step.changed)
 		expect(step.flag + " " + step.rows)
 	}

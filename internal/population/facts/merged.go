@@ -34,6 +34,11 @@ func (w *World) Unmerge(r Record, versions []Merged) Record {
 		update, explained := w.updateBetween(&rows[i-1], &rows[i])
 		next, _, err := (&Adder{World: w}).Add(unmerged, &update, versions[i].Saved)
 		date := on(w.date(update.Row[value.ObservedAt]))
+		if dropped := w.lookDates(&rows[i-1].Row).without(w.lookDates(&rows[i].Row)); dropped != "" && err == nil {
+			var isBackdated bool
+			next, isBackdated = w.backdated(next, update, dropped)
+			explained = explained && isBackdated
+		}
 		if err == nil && date != "" && date.within(disowned) {
 			// Format 3 could retract only this row's look, and did not note whether its settings were meant too.
 			next, _, err = (&Adder{World: w}).Add(next, undoing(&update, &rows[i-1]), versions[i].Saved)
@@ -64,6 +69,36 @@ func (w *World) Unmerge(r Record, versions []Merged) Record {
 		unmerged.Facts = unmerged.Facts.With(f)
 	}
 	return unmerged
+}
+
+// backdated takes a record with an update for which format 2 dropped the looks of some later dates. The update may
+// have corrected those or only come late, so their bad news stays, and their settings have the update's as rivals.
+// It reports false if the update is not such a one, or if it is to replace the registered row.
+func (w *World) backdated(r Record, update Row, dropped Dates) (_ Record, ok bool) {
+	isDropped := func(f Fact) bool {
+		f.Dates = f.Dates.sharedWith(dropped)
+		return f.isLook() && f.Dates != "" && !f.isUndated() && w.isHarmless(&f)
+	}
+	at := w.date(update.Row[value.ObservedAt])
+	if at == noDate || dropped.upTo(at) != "" || slices.ContainsFunc(w.registered(nil, r), isDropped) {
+		return r, false
+	}
+	next := r.with(nil)
+	for _, f := range r.Facts {
+		if !f.Retracted && isDropped(f) {
+			f.Dates = f.Dates.sharedWith(dropped)
+			next.Facts = next.Facts.without(&f, f.Row)
+		}
+	}
+	standing := w.standing(nil, r)
+	for _, rival := range w.read(nil, undoing(&update, &update)) {
+		for _, f := range standing {
+			if f.Field == rival.Field && !f.isLook() && !f.isUndated() && f.Dates.Last() > at {
+				next.Facts = next.Facts.WithDates(&rival, on(f.Dates.Last()))
+			}
+		}
+	}
+	return next, true
 }
 
 // leavesLook takes from a look the dates for which its keys were retracted, and reports whether anything is left of it.
@@ -228,7 +263,8 @@ func (w *World) updateBetween(before, after *Row) (update Row, explained bool) {
 	}
 	derived := changed&(1<<value.Candidates) != 0 && is.row[value.Candidates] != "" ||
 		is.isCopy() && is.row[value.Updates] == opaque
-	return update, w.addLooks(&update.Row, before, is.row) && !derived
+	w.addLooks(&update.Row, before, is.row)
+	return update, !derived
 }
 
 const (
@@ -237,12 +273,9 @@ const (
 	rewritten value.FieldSet = 1<<value.Learned | 1<<value.Candidates | 1<<value.Assumed
 )
 
-// addLooks gives an update the looks that only the later version has. It reports false if that has dropped any.
-func (w *World) addLooks(update *value.Row, before *Row, is *value.Row) bool {
+// addLooks gives an update the looks that only the later version has.
+func (w *World) addLooks(update *value.Row, before *Row, is *value.Row) {
 	was, known := &before.Row, w.lookDates(&before.Row)
-	if !known.within(w.lookDates(is)) {
-		return false
-	}
 	if was[value.ObservedAt] != is[value.ObservedAt] || was[value.Learned] != is[value.Learned] ||
 		was[value.Anchors] != is[value.Anchors] {
 		update[value.Learned] = is[value.Learned]
@@ -264,7 +297,6 @@ func (w *World) addLooks(update *value.Row, before *Row, is *value.Row) bool {
 	if len(entries) > 0 {
 		update[value.SeenBefore] = value.Join(value.OpList, entries...)
 	}
-	return true
 }
 
 func (w *World) lookDates(row *value.Row) (dates Dates) {

@@ -1,8 +1,10 @@
 package facts
 
 import (
+	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -77,10 +79,7 @@ func signalInFormat2(w *World, days int64, keys keyset.Keys) (m Merged) {
 }
 
 func TestAMergedSignalIsRetractedAndLeavesWhatCameBeforeIt(t *testing.T) {
-	w := NewWorld(Outline{
-		Names: []string{"K1", "K2"}, Published: []int64{keyset.Always, day}, Image: 1,
-		Signers: []Signers{{keyset.Always, 1}},
-	}, func(string) *profile.Profile { return new(profile.Profile) })
+	w := worldOfTwoKeys()
 	for _, updates := range []string{"", manual} {
 		first := Merged{Row: Row{Row: value.Row{value.Updates: updates}, Group: DefaultGroup}}
 		wrong := signalInFormat2(w, 60, 3)
@@ -96,4 +95,35 @@ func TestAMergedSignalIsRetractedAndLeavesWhatCameBeforeIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func worldOfTwoKeys() *World {
+	return NewWorld(Outline{
+		Names: []string{"K1", "K2"}, Published: []int64{keyset.Always, day}, Image: 1,
+		Signers: []Signers{{keyset.Always, 1}},
+	}, func(string) *profile.Profile { return new(profile.Profile) })
+}
+
+func TestABackdatedMergedUpdateLeavesBadNewsAndRivals(t *testing.T) {
+	w := worldOfTwoKeys()
+	for keys, lastSeen := range map[keyset.Keys]int64{1: 90 * day, 3: 20 * day} {
+		versions := []Merged{{}, seenOn(w, 90, automatic), seenOn(w, 20, manual)}
+		versions[1].Row.Row[value.Anchors] = w.asAnchors(keys)
+		record := w.Unmerge(Record{Registered: &versions[2].Row}, versions)
+		got := w.Derive(record).Row
+		if *record.Registered != versions[0].Row || w.date(got[value.ObservedAt]) != lastSeen || got[value.Updates] != opaque {
+			t.Errorf("with keys %b, the row is %q", keys, got)
+		}
+	}
+}
+
+func TestAMergedUpdateWithoutKeysIsNoLook(t *testing.T) {
+	w := worldOfTwoKeys()
+	versions := []Merged{seenOn(w, 50, ""), seenOn(w, 90, automatic)} // The second row gave no anchors.
+	errInvented := errors.New("the keys count as seen on the date of a row that gave none")
+	var wrong error
+	if w.date(w.Derive(w.Unmerge(Record{Registered: &versions[1].Row}, versions)).Row[value.ObservedAt]) == 90*day {
+		wrong = errInvented
+	}
+	known.Issue(t, wrong, errInvented)
 }

@@ -45,13 +45,59 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	return next, nil
 }
 
-// Empties reports whether a retraction has taken all of a registered row that gave several things beside its looks.
+// CheckLeft refuses what retractions have left of a record, unless a row for the resolver is to follow them.
+func (w *World) CheckLeft(was, is Record) *fault.Error {
+	switch {
+	case w.empties(was, is):
+		return fault.BadInputf("that would take back all of the row with which it was registered").
+			WithFix("retract only the wrong cells, or give the right row with --update in the same command")
+	case w.mayTakeRepeat(was, is):
+		return fault.BadInputf("an earlier release did not keep whether another file gave this too").
+			WithFix("in the same command, give --update every row for it that still holds, or else only its id")
+	}
+	return nil
+}
+
+// empties reports whether a retraction has taken all of a registered row that gave several things beside its looks.
 // A wrong export repeats many a right row, and the defaults that would be left are those of a flawless resolver.
-func (w *World) Empties(was, is Record) bool {
+func (w *World) empties(was, is Record) bool {
 	count := func(r Record) int {
 		return len(slices.DeleteFunc(w.registered(nil, r), func(f Fact) bool { return f.isLook() || f.isRemark() }))
 	}
 	return was.Registered != nil && count(is) == 0 && count(was) > 1
+}
+
+// mayTakeRepeat reports whether a retraction has taken bad news that another row may have given too, unknown to the
+// record. To lose good news in that way errs to the safe side.
+func (w *World) mayTakeRepeat(was, is Record) bool {
+	if w.BlurredUntil == nil {
+		return false
+	}
+	left := w.standing(nil, is)
+	return slices.ContainsFunc(w.standing(nil, was), func(f Fact) bool {
+		if f.Turn == 0 {
+			f.Dates = f.Dates.upTo(*w.BlurredUntil)
+		}
+		i := slices.IndexFunc(left, func(kept Fact) bool { return compare(&kept, &f) == 0 })
+		if i >= 0 && !f.isUndated() {
+			f.Dates = f.Dates.without(left[i].Dates)
+		}
+		isTaken := f.Dates != "" && !f.isUndated() || f.Turn != 0 && i < 0
+		return isTaken && f.Saved <= *w.BlurredUntil && !w.isHarmless(&f)
+	})
+}
+
+// isHarmless reports whether a fact cannot count against a resolver.
+func (w *World) isHarmless(f *Fact) bool {
+	if !f.isLook() {
+		return f.Value == "" && f.Field != value.Upstream || f.isRemark() || isLabel(f.Field) ||
+			f.Field == value.Updates && f.Value == automatic
+	}
+	l, at := w.newLook(event{}, f.Value, f.With), f.until()
+	if at == noDate {
+		at = w.start + longestRun*day
+	}
+	return !l.drawn && w.ofPlan(l.trusted) != 0 && w.newerThan(l.trusted, at)|l.trusted&w.plan.Stolen == 0
 }
 
 // retractCells takes a statement's facts from each row that has all of them, or had before a part was retracted.
@@ -87,7 +133,7 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 			}
 			switch {
 			case f.Retracted || lacking(inRow) >= 0 || i >= len(s.facts) && f.Value != "":
-			case f.Row == ofRegistered && w.LostRepeats && s.date == "":
+			case f.Row == ofRegistered && w.BlurredUntil != nil && s.date == "":
 				mayBeRepeat = true
 			case f.Row == ofRegistered:
 				next, found = next.withRetracted(f, ofRegistered), true

@@ -39,6 +39,15 @@ func (s Set) WithDates(f *Fact, dates Dates) Set {
 	return s
 }
 
+// Until returns the latest moment of which any of the facts may speak.
+func (s Set) Until() int64 {
+	until := noDate
+	for i := range s {
+		until = max(until, s[i].until())
+	}
+	return until
+}
+
 // A Record is all that is known of one resolver.
 type Record struct {
 	// Registered is its row in the registered inventory, or nil if an update brought it.

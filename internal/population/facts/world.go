@@ -70,8 +70,8 @@ func signersOf(set keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSig
 type World struct {
 	// Promises is set if the population has any, so that the dates of settings matter.
 	Promises bool
-	// LostRepeats is set if an undated update may have repeated a registered row without leaving a fact.
-	LostRepeats bool
+	// BlurredUntil is set if an update may have repeated a registered row, or a fact up to then, and left no trace.
+	BlurredUntil *int64
 
 	plan Outline
 	// start is the outline's.

@@ -1,0 +1,24 @@
+# A merged row with an earlier date erased a resolver's history
+
+Found by: random histories of four updates in any order, two of them under 2ef3e40e.
+
+**How it showed.** A resolver was seen without K2 on day 100, and a row of day 22 came afterwards. Carried over, it validated. A fresh record fails it.
+
+**Cause.** That release dropped the later look. The carry-over found no update that could do so, and made the whole row the registered one. That lost the look, and gave every default a date.
+
+**Fix.** Such a row is an update. Nothing shows whether it was a correction or only late, so a dropped look stays if it is bad news, and a setting that the two rows dispute has both values.
+
+| Validate when carried over, but not in | Before, of 2,000 | Since, of 6,000 |
+|---|--:|--:|
+| A fresh record | 35 | 13 |
+| A fresh record, nor on the old release | 17 | 4 |
+
+Those that validate in both and not when carried over went from 28 to 31 of that 2,000.
+
+**Wrong first try.** Giving all of the row's settings the dropped date let them outrank a third row between the two.
+
+**Rejected.** Keeping every dropped look would bring back a good one whose mistyped year had been corrected. It would outrank all later evidence.
+
+**Left open.** Format 2 stored the same bytes for a dated row without keys and for one that repeated the last keys. The carry-over takes it for a look, as that release did. The four all have such a row, and so does the one history in 6,000 with rising dates. That one validates in a fresh record too once the row repeats the keys. Taking no such row for a look would lose real sightings. Eight of the other nine were read, and in each a backdated row had moved or dropped a good look.
+
+**Tests.** `TestABackdatedMergedUpdateLeavesBadNewsAndRivals`. `TestAMergedUpdateWithoutKeysIsNoLook` is expected to fail.
