@@ -22,6 +22,9 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	if savedSteps < 0 || savedSteps > len(old.Steps) {
 		return fault.BadInputf("a plan of %d steps cannot have %d saved", len(old.Steps), savedSteps)
 	}
+	if err := amended.CheckNewKeys(old.Keys); err != nil {
+		return err
+	}
 	before, after := old.file(), amended.file()
 	for _, name := range old.Initial.Established() {
 		delete(after.Initial.PublishedSince, name)

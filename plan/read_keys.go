@@ -27,9 +27,8 @@ func (r *reader) keys(fields input.Fields) {
 			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).
 				WithFix("use a name like KSK-2024")
 		}
-		if _, isTaken := input.Match(entry.Name, []string{"other"}); isTaken && r.keyFiles { // Saved plans stay open.
-			entry.Key.Failf("in an inventory, %s means a key that the plan lacks", input.Quote(entry.Name)).
-				WithFix("use a name like KSK-2024")
+		if err := checkKeyName(entry.Name); err != nil && r.keyFiles { // Saved plans stay open.
+			entry.Key.Check(err)
 		}
 		key := r.key(entry.Name, entry.Value)
 		if twin, ok := r.NameOf(key); ok {
@@ -38,6 +37,24 @@ func (r *reader) keys(fields input.Fields) {
 		}
 		r.Keys[entry.Name] = key
 	}
+}
+
+func checkKeyName(name string) *fault.Error {
+	if _, isTaken := input.Match(name, []string{"other"}); !isTaken {
+		return nil
+	}
+	return fault.BadInputf("in an inventory, %s means a key that the plan lacks", input.Quote(name)).
+		WithFix("use a name like KSK-2024")
+}
+
+// CheckNewKeys refuses a name that only saved plans may give a key, unless it is among some known keys.
+func (p *Plan) CheckNewKeys(known map[string]dnskey.Key) error {
+	for _, name := range p.KeyNames() {
+		if _, isKnown := known[name]; !isKnown && checkKeyName(name) != nil {
+			return checkKeyName(name)
+		}
+	}
+	return nil
 }
 
 // NameOf returns the plan's name for a real key.

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -104,4 +105,16 @@ func TestAnOldBranchOfUnknownDescentHasNoBudget(t *testing.T) {
 	if !must.Have(c.Amend(ctx, service.AmendRequest{Run: "branch", NewModel: true})).NoBudget {
 		t.Error("it has one")
 	}
+}
+
+func TestNoRequestCallsANewKeyOther(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	renamed := text(strings.ReplaceAll(servicetest.Plan, "K2", "Other"))
+	first := request("r", servicetest.Plan, "baseline")
+	must.Have(c.Rehearse(ctx, first))
+	_, err := c.Amend(ctx, service.AmendRequest{Run: "r", Plan: renamed})
+	wantKind(t, err, fault.BadInput, "a key that the plan lacks")
+	first.Run, first.Plan = "second", renamed
+	_, err = c.Rehearse(ctx, first)
+	wantKind(t, err, fault.BadInput, "a key that the plan lacks")
 }

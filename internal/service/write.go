@@ -36,6 +36,9 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 		return journal.Run{}, fault.BadInputf("the record of an actual rollover cannot be rehearsed through a step").
 			WithFix("save each step with `rollcall step` once it is performed")
 	}
+	if err := d.plan.CheckNewKeys(nil); err != nil {
+		return journal.Run{}, err
+	}
 	d.actual, d.effort = request.Actual, request.Effort
 	d.effort.NoBudget = request.NoBudget || request.Actual
 	request.Seed, d.seeds, err = request.splitSeeds()

@@ -12,7 +12,7 @@ Found by: a case with a group called `none`, and then a search for every word th
 |---|---|---|
 | `none`, `null` as a host's or key's name | Importers wrote it bare, so it read as the word. | They write `["none"]`. |
 | `None` as a key's name | The population's writer compared with case, and its reader without. | Both ask `value.IsNone`. |
-| `other` as a key's name | An importer's word for a foreign anchor then meant that key of the plan. | A plan file may not use it. A saved plan, or one sent over HTTP, still can. |
+| `other` as a key's name | An importer's word for a foreign anchor then meant that key of the plan. | No plan file or request may bring it in. A saved plan keeps it. |
 | `baseline` as a step, `null` in a written population | Refused, and guarded by an apostrophe | The same |
 
-**Tests.** `TestNoneAloneIsNeverAName`, `TestAKeyCannotBeCalledOther`, `TestAListOfNamesQuotesReservedWords`.
+**Tests.** `TestNoneAloneIsNeverAName`, `TestAKeyCannotBeCalledOther`, `TestNoRequestCallsANewKeyOther`, `TestAListOfNamesQuotesReservedWords`.
