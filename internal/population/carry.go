@@ -138,21 +138,16 @@ func (r *Roster) giveFacts(
 // eachUnmerged visits the records of the inventory's i-th chunk.
 func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
 	ids := rangeOf(r.manifest.Inventory, i)
-	had, arrivals := map[string][]facts.Merged{}, map[string]facts.Arrivals{}
+	had := map[string][]facts.Merged{}
 	var last []Chunk
 	for _, version := range versions {
 		old, chunks := r.asOf(version, ids)
 		stored := version.Inventory[chunks.first:chunks.end]
-		isSame := slices.EqualFunc(last, stored, func(a, b Chunk) bool { return a.Hash == b.Hash })
-		if isSame && version.hasMergedRows() {
+		if !version.hasMergedRows() || slices.EqualFunc(last, stored, func(a, b Chunk) bool { return a.Hash == b.Hash }) {
 			continue
 		}
-		has, arrived := map[string][]facts.Merged{}, map[string]facts.Arrivals{}
+		has := map[string][]facts.Merged{}
 		err := old.eachRecord(chunks, func(id string, record facts.Record) error {
-			if !version.hasMergedRows() {
-				arrived[id] = arrivals[id].With(record.Facts)
-				return nil
-			}
 			has[id] = had[id]
 			if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
 				has[id] = append(has[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
@@ -162,13 +157,9 @@ func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, r
 		if err != nil {
 			return err
 		}
-		arrivals = arrived
-		if version.hasMergedRows() {
-			had, last = has, stored
-		}
+		had, last = has, stored
 	}
 	return r.eachRecord(span{i, i + 1}, func(id string, record facts.Record) error {
-		record.Facts = arrivals[id].NoteIn(record.Facts)
 		if len(had[id]) > 1 {
 			record = r.world.Unmerge(record, had[id])
 		}

@@ -14,4 +14,4 @@ Found by: random histories, begun under d9cac0c3 and carried over.
 
 **Cost.** The carry-over reads each of those populations once. That was not measured on a large record.
 
-**Test.** `TestARetractionLeavesTheDaysThatAnEarlierImportOfFormat3Gave`.
+**Since replaced.** That fix (commit 2ce90b99) left a false `validates`. [A refusal](retraction-took-repeated-bad-news.md) now covers both, and the carry-over no longer reads those populations.

@@ -6,7 +6,7 @@ Found by: random histories, begun under d9cac0c3 or 2ef3e40e. Two of 80 from eac
 
 **Cause.** Formats 2 and 3 stored nothing for a repeat, so the right answer cannot be worked out.
 
-**Fix.** The carry-over notes the latest date that the run's facts then have. A retraction that takes bad news up to that date is refused, unless the same command gives a row for that resolver. Only the operator knows which other files hold. Good news is retracted as before, since to lose too much of it is safe. What is harmless is listed: a look with the newest keys and no stolen one, `updates: automatic`, labels, and most assumptions.
+**Fix.** The carry-over notes the latest date that the run's facts then have. A retraction that takes bad news, or several days, up to that date is refused, unless the same command gives a row for that resolver. Only the operator knows which other files hold. Good news of one date is retracted as before, since to lose too much of it is safe. What is harmless is listed: a look with the newest keys and no stolen one, `updates: automatic`, labels, and most assumptions.
 
 | Of 80 histories | 2ef3e40e | d9cac0c3 |
 |---|--:|--:|
@@ -20,4 +20,4 @@ That is the price. Half of these histories' rows lack a key, and one such row re
 
 **Left as it is.** The note is one date for the run, so a newer row about that time needs the second try too. A run whose updates all changed nothing has no note.
 
-**Tests.** `TestOnlyBadNewsOfABlurredTimeMayHaveBeenRepeated`, `TestARecordWithUpdatesAndSignalsTakesMore`.
+**Tests.** `TestWhatAnotherFileMayHaveRepeatedIsNotRetractedAlone`, `TestARecordWithUpdatesAndSignalsTakesMore`.

@@ -29,7 +29,7 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	case isGone:
 	default:
 		var err *fault.Error
-		next.Facts, err = w.retractCells(r, row, new(s.withoutRepeats(r.Facts)))
+		next.Facts, err = w.retractCells(r, row, &s)
 		if err != nil && row.Row[value.Source] == "" && showsNoUpdates(&row.Row) {
 			asStored := *row
 			asStored.Row[value.Source] = filesSource // Format 3 took such a row for a copy of files.
@@ -67,8 +67,8 @@ func (w *World) empties(was, is Record) bool {
 	return was.Registered != nil && count(is) == 0 && count(was) > 1
 }
 
-// mayTakeRepeat reports whether a retraction has taken bad news that another row may have given too, unknown to the
-// record. To lose good news in that way errs to the safe side.
+// mayTakeRepeat reports whether a retraction has taken what another row may have given too, unknown to the record.
+// Good news of a single date does not count: it is seldom given twice, and to lose it errs to the safe side.
 func (w *World) mayTakeRepeat(was, is Record) bool {
 	if w.BlurredUntil == nil {
 		return false
@@ -83,7 +83,7 @@ func (w *World) mayTakeRepeat(was, is Record) bool {
 			f.Dates = f.Dates.without(left[i].Dates)
 		}
 		isTaken := f.Dates != "" && !f.isUndated() || f.Turn != 0 && i < 0
-		return isTaken && f.Saved <= *w.BlurredUntil && !w.isHarmless(&f)
+		return isTaken && f.Saved <= *w.BlurredUntil && (f.Dates != on(f.Dates.Last()) || !w.isHarmless(&f))
 	})
 }
 
