@@ -143,7 +143,8 @@ func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, r
 	for _, version := range versions {
 		old, chunks := r.asOf(version, ids)
 		stored := version.Inventory[chunks.first:chunks.end]
-		if !version.hasMergedRows() || slices.EqualFunc(last, stored, func(a, b Chunk) bool { return a.Hash == b.Hash }) {
+		isSame := slices.EqualFunc(last, stored, func(a, b Chunk) bool { return a.Hash == b.Hash })
+		if isSame || !version.hasMergedRows() {
 			continue
 		}
 		has := map[string][]facts.Merged{}

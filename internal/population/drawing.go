@@ -237,15 +237,21 @@ func (d *drawing) installs(b *Behaviour) {
 		if !d.applies(entry, value.InstallShare) {
 			continue
 		}
-		at := d.number(d.child(entry, value.InstallAt), keyset.Never)
-		anchors := d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners)
-		if at != keyset.Never { // One after the plan's end can explain a later observation.
-			b.Installs = append(b.Installs, Install{at, anchors})
+		install := d.install(entry)
+		if install.At != keyset.Never { // One after the plan's end can explain a later observation.
+			b.Installs = append(b.Installs, install)
 		}
-		imaged = imaged || at < 0
+		imaged = imaged || install.At < 0
 	}
 	sortInstalls(b.Installs)
 	d.seenBefore(b, imaged)
+}
+
+func (d *drawing) install(entry place) Install {
+	return Install{
+		d.number(d.child(entry, value.InstallAt), keyset.Never),
+		d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners),
+	}
 }
 
 func sortInstalls(installs []Install) {

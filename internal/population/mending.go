@@ -20,8 +20,9 @@ type promise struct {
 	// If it spreads the restarts, this resolver's come later by delay.
 	spreads bool
 	delay   int64
-	// values holds those of its fields.
+	// values holds those of its fields, and images is set if the anchors are among them.
 	values Behaviour
+	images bool
 }
 
 // Every mend has the same draws, so a resolver is mended at one visit, and the same ones are left out each time.
@@ -48,11 +49,10 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 		}
 		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always, share: draw.Billion}
 		d := drawing{program: s.roster.program, roster: s.roster, recipe: &p.recipe, key: key}
+		applies := true
 		if p.terms != 0 {
 			terms := d.at(p.terms, key.For(purposeMend))
-			if !d.applies(terms, termShare) {
-				continue
-			}
+			applies = d.applies(terms, termShare)
 			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
 			p.share = d.number(d.child(terms, termShare), p.share)
 			if over := d.number(d.child(terms, termSpread), 0); over > 0 {
@@ -66,8 +66,12 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 			p.values.Anchors = d.keys(d.field(value.Anchors), p.values.Anchors)
 			d.installs(&p.values)
 		}
+		p.images = slices.Contains(p.fields, value.Anchors)
 		for k := range all {
-			all[k].slip(&p)
+			all[k].slip(&p, &d)
+		}
+		if !applies {
+			continue
 		}
 		all = append(all, p)
 		for k := len(all) - 1; k > 0 && all[k-1].from > all[k].from; k-- {
@@ -161,7 +165,7 @@ func (p *promise) spread(b *Behaviour) (from int64) {
 func (p *promise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
-	if slices.Contains(p.fields, value.Anchors) {
+	if p.images {
 		installs = append([]Install{{p.from, p.values.Anchors}}, installs...)
 	}
 	for _, install := range installs {

@@ -168,23 +168,35 @@ func (r *Roster) withoutPromises(ctx context.Context, source Source) (*Roster, e
 	return r.with(fewer)
 }
 
-// slip takes from a promise whatever one that was written after it promises from a later date, unless that is for a
-// larger share. An owner who names a new date for the same thing has not kept the old one.
-func (p *promise) slip(next *promise) {
+// slip takes from a promise whatever one that was written after it, and is drawn by d, promises from a later date.
+// An owner who names a new date for the same thing has not kept the old one, also for a resolver that the new share
+// leaves out. But a mend for a larger share is a second stage.
+func (p *promise) slip(next *promise, d *drawing) {
 	if next.share > p.share {
 		return
 	}
-	p.values.Installs = slices.DeleteFunc(p.values.Installs, func(old Install) bool {
-		return slices.ContainsFunc(next.values.Installs, func(again Install) bool {
-			return again.Anchors == old.Anchors && max(again.At, next.from) > max(old.At, p.from)
+	postpone := func(anchors keyset.Keys, to int64) {
+		p.images = p.images && (p.values.Anchors != anchors || to <= p.from)
+		p.values.Installs = slices.DeleteFunc(p.values.Installs, func(old Install) bool {
+			return old.Anchors == anchors && to > max(old.At, p.from)
 		})
-	})
+	}
+	if next.images {
+		postpone(next.values.Anchors, next.from)
+	}
+	list := d.field(value.Installs)
+	for i := range int(list.count) {
+		if entry := d.child(list, i); entry.given() {
+			install := d.install(entry)
+			postpone(install.Anchors, max(install.At, next.from))
+		}
+	}
 	if next.from <= p.from {
 		return
 	}
 	p.keys &^= next.keys
 	p.spreads = p.spreads && !next.spreads
-	isRepeated := func(f int) bool { return f != value.Installs && p.cells[f] == next.cells[f] }
+	isRepeated := func(f int) bool { return p.cells[f] == next.cells[f] }
 	if slices.ContainsFunc(p.fields, isRepeated) {
 		left := *p.boundMend
 		left.fields = slices.DeleteFunc(slices.Clone(p.fields), isRepeated)

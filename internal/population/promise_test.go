@@ -193,3 +193,21 @@ func TestOnlyAnOwnersLastPromiseIsARepeat(t *testing.T) {
 		t.Error("a date that has slipped and passed is promised again")
 	}
 }
+
+func TestAPromiseSlipsInEveryFormAndForASmallerShare(t *testing.T) {
+	for _, forms := range [][]string{
+		{"from: 10d, add_keys: [K2]", "from: 40d, add_keys: [K2], share: 0.0001%"},
+		{"from: 10d, clock_offset: 0s", "from: 40d, clock_offset: 0s, share: 0.0001%"},
+		{"from: 10d, anchors: [K1, K2]", "from: 40d, anchors: [K2, K1]", "installs: [{at: 40d, anchors: [K1, K2]}]"},
+		{"installs: [{at: 10d, anchors: [K1, K2]}]", "from: 40d, anchors: [K1, K2]",
+			"installs: [{at: 40d, anchors: [K1, K2], share: 0.0001%}]"},
+	} {
+		for _, late := range forms[1:] {
+			late = "{owners: [port], " + late + "}"
+			both := drawAll(mendedClocks("{owners: [port], " + forms[0] + "}," + late))
+			if !reflect.DeepEqual(both, drawAll(mendedClocks(late))) {
+				t.Errorf("%s still holds after %s", forms[0], late)
+			}
+		}
+	}
+}

@@ -12,9 +12,9 @@ Found by: random histories, begun under d9cac0c3 or 2ef3e40e. Two of 80 from eac
 |---|--:|--:|
 | Validated falsely, before | 2 | 2 |
 | Validate falsely, with or without a second try that sends the other files | 0 | 0 |
-| Need that second try | 60 | 63 |
+| Need that second try | 60 | 75 |
 
-That is the price. Half of these histories' rows lack a key, and one such row refuses a file.
+That is the price. Half of these histories' rows lack a key, and one such row refuses a file. Without the clause on several days it was 60 and 63, but that needed 90 lines to tell which import gave which day.
 
 **Rejected.** Leaving the resolver opaque would make a whole wrong import `unknown` for good. Refusing with no way out would keep a wrong `fails` for good. Refusing only where two stored imports overlap misses one that lay wholly within another.
 
