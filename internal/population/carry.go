@@ -119,8 +119,10 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 func (r *Roster) giveFacts(
 	ctx context.Context, to *Roster, carried map[string]facts.Set, versions []Version,
 ) (p *Population, err error) {
-	if p = to.unsaved; len(carried) > 0 {
-		if p, _, err = (&reviser{from: to, carried: carried}).revise(ctx, nil); err != nil {
+	p = to.unsaved
+	if len(carried) > 0 {
+		p, _, err = (&reviser{from: to, carried: carried}).revise(ctx, nil)
+		if err != nil {
 			return nil, err
 		}
 	}

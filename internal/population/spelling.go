@@ -200,7 +200,8 @@ func (r *Roster) respelled(ctx context.Context, ids []string) (id, spelling stri
 	err := r.Sources(ctx, ids, nil).Each(ctx, func(source int, listing *Shard, i int) {
 		// Any row but a signal may give an address within a prefix a row of its own.
 		if own := string(listing.AppendID(nil, i)); source < first && PlainID(own) == PlainID(ids[source]) {
-			first, id, spelling = source, ids[source], own
+			first = source
+			id, spelling = ids[source], own
 		}
 	})
 	return id, spelling, err
