@@ -175,6 +175,9 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	if field == value.Software {
 		events = d.withUndatedProgram(events)
 	}
+	for i := range events {
+		events[i].Fact = events[i].withoutForwarder()
+	}
 	// A program's own TCP says nothing of its path, so until its first date that is as it is then.
 	stated := event{Fact: d.latest[field]}
 	if i := slices.IndexFunc(events, func(e event) bool { return e.Field != fieldOwnTCP }); i >= 0 {
@@ -212,6 +215,20 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 		was = event{is.Fact, max(is.at, was.at)}
 	}
 	return values
+}
+
+// withoutForwarder returns how a resolver with fixed anchors updates, if a fact is opaque only for its forwarder.
+func (f *Fact) withoutForwarder() *Fact {
+	if f.Field != value.Updates || f.Value != opaque {
+		return f
+	}
+	ways, _ := waysIn(f.With)
+	if len(ways) != 2 || !standsForForwarder(&ways[1]) || !saysOnlyUpdates(&ways[0]) || !f.fixesAnchors() {
+		return f
+	}
+	own := *f
+	own.Value, own.With = ways[0][value.Updates], ""
+	return &own
 }
 
 // isDefinite reports whether a fact gives a value. To be opaque is none, unless every candidate has fixed anchors.

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 )
 
 // The phase switch runs from day 100, and revoke from day 180. Only the latter needs TCP.
@@ -227,6 +228,21 @@ func TestALaterCopyClearsNoForwarderThatNobodyIdentified(t *testing.T) {
 				t.Errorf("%s: it %s, as\n%s", c.name, got, written(t, pop))
 			}
 		}
+	}
+}
+
+func TestAFormerForwarderSpoilsNothingBeforeTheSwitch(t *testing.T) {
+	t.Parallel()
+	const files = "id,source,software,anchors,observed_at,updates,candidates\na,files,dnsmasq,K1 K2,"
+	pop := after(t, files+`60d,opaque,"[{updates: package}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`,
+		files+"150d,package,")
+	if got := verdicts(t, pop); got != "unknown validates" {
+		t.Errorf("it %s", got)
+	}
+	var r population.Resolver
+	must.Have(bind(pop).Shard(0)).Draw(0, &r)
+	if r.Behaviours[0].Holds().From != keyset.Always {
+		t.Errorf("nothing is known of its past, as\n%s", written(t, pop))
 	}
 }
 
