@@ -102,7 +102,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		if v.risk != (keyset.Span{}) {
 			b.holdOnly(v.risk.From+1, b.nextSeen(v.risk.To))
 			if v.cutOff || d.as(v.over(d.recipeOf(candidate))).hasNoBound(v.risk) {
-				b.LossPPB, b.Validation = draw.Billion, Enforcing // It fails with its clients, and sees no revocation.
+				b.LossPPB = draw.Billion // It fails, and so do its clients.
 				continue
 			}
 		}

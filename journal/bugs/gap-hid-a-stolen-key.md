@@ -6,6 +6,8 @@ Found by: holding random gaps against exact days of change under a plan with a t
 
 **Cause.** The courses of a gap bounded only the keys that a resolver may lack.
 
-**Fix.** Within a gap it may trust whatever a start restores, like one that is off. And the course that stands for a failed start now validates, so that it keeps the keys whose revocation it misses.
+**Fix.** Until its keys are next observed, such a resolver and its clients may trust any key that had been newly published, withdrawn or revoked by the gap's end. Only a revocation that begins after the gap clears that.
+
+**Wrong guess.** A first fix added only what a start restores, and closed those five. Then 7 of 8,000 fresh histories still showed it: a day in mid-gap can let a resolver, or its client, learn a stolen key that neither end does.
 
 **Tests.** `TestARestartInAGapMayBringAStolenKeyBack`.

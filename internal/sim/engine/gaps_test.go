@@ -192,14 +192,17 @@ func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
 func TestARestartInAGapMayBringAStolenKeyBack(t *testing.T) {
 	t.Parallel()
 	p := rollover("", ", {id: theft, at: 40d, compromise: [A], sign: [B], revoke: [A]}, {id: gone, at: 50d, remove: [A]}", "")
+	const fixed, before = "updates: manual, ", "settings_before: [{at: 20d, changed_by: "
 	for settings, want := range map[string]int64{
-		"settings_before: [{at: 20d, changed_by: 90d, edns: 1400}]": 1,
-		"settings_before: [{at: 20d, changed_by: 30d, edns: 1400}]": 0,
-		"validation: 'off', state: lost, read_only_from: 10d, " +
-			"settings_before: [{at: 20d, changed_by: 90d, validation: enforcing, state: read-only}]": 1,
+		fixed + before + "90d, edns: 1400}]":                              1,
+		fixed + before + "30d, edns: 1400}]":                              0,
+		before + "90d, validation: 'off'}]":                               1,
+		"observed_at: 70d, learned: [B], " + before + "70d, edns: 1400}]": 0,
+		fixed + "validation: 'off', state: lost, read_only_from: 10d, " +
+			before + "90d, validation: enforcing, state: read-only}]": 1,
 	} {
 		people := must.Have(population.Parse("people.yaml",
-			[]byte("groups: [{name: a, count: 1, software: bind, updates: manual, anchors: [A, B], "+settings+"}]")))
+			[]byte("groups: [{name: a, count: 1, software: bind, anchors: [A, B], "+settings+"}]")))
 		phases := run(t, newJob(t, p, people, 1))
 		if got := phases[len(phases)-1].Exposed; got.Resolvers != 0 || got.Unknown != want {
 			t.Errorf("with %s: %+v", settings, got)

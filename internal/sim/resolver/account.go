@@ -47,6 +47,8 @@ type Account struct {
 	unplayed     unplayed
 	crowded      []keyset.Span
 	untimed      []untimedDoubt
+	// gaps covers those in which its settings, or a cache's, changed at an unknown time. It may be empty.
+	gaps keyset.Span
 	// servedUntil is the end of the last time in which it surely got the root's key sets.
 	servedUntil int64
 	// withheld is set if the last time that it ran was put in doubt for that.
@@ -60,7 +62,7 @@ func (c *Account) open(r *Resolver, holds keyset.Span) {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
 			Counted: c.Counted, unplayed: c.unplayed, failingSince: keyset.Always,
-			world: r.World, holds: holds, crowded: c.crowded, untimed: c.untimed,
+			world: r.World, holds: holds, crowded: c.crowded, untimed: c.untimed, gaps: c.gaps,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])

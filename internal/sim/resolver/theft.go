@@ -46,12 +46,29 @@ func (c *Account) noteTrust(r *Resolver) {
 	}
 	e.held = r.store.Trusted
 	e.possible = e.held | (e.unsure|r.evidence.unsure.leapt|r.mayHaveLearned(c.phaseEnd))&^e.dropped
-	if !c.on || b.Retimed.Contains(c.phaseEnd-1) {
+	if !c.on {
 		e.possible |= r.restoredByStart()
+	}
+	seen := b.Observed && c.gaps.To <= b.ObservedAt && b.ObservedAt < c.phaseEnd
+	if c.gaps.From < min(c.gaps.To, c.phaseEnd) && !seen {
+		e.possible |= w.leftOpenBy(min(c.gaps.To, c.phaseEnd-1), e.dropped)
 	}
 	if r.evidence.open {
 		e.possible = anyKey
 	}
+}
+
+// leftOpenBy returns the keys that a resolver may have for a change at an unknown time up to a second. The courses of
+// a gap bound only what it may lack. So it may have any that had come or gone by then, unless it later saw it revoked.
+func (w *World) leftOpenBy(second int64, dropped keyset.Keys) keyset.Keys {
+	var published, revoked keyset.Keys
+	steady := w.InitialSigners
+	for i := range w.SetAt(second) + 1 {
+		set := &w.Sets[i]
+		published, revoked = published|set.Published, revoked|set.Revoked
+		steady &= set.Published
+	}
+	return revoked | published&^steady&^dropped
 }
 
 // restoredByStart returns the keys that the resolver has after any start, whatever it has seen before.

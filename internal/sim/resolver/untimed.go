@@ -188,8 +188,8 @@ func (c *Account) Keeps(phase int) keyset.Keys { return c.Records[phase].keeps }
 
 // expectHazards lists the doubts of the behaviour that comes next.
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
-	c.untimed = c.untimed[:0]
-	if len(w.hazards) == 0 {
+	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
+	if len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
 		return nil
 	}
 	var room [8]fetcher
@@ -199,6 +199,9 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 	}
 	way := w.wayThrough(chain)
 	for at, f := range chain {
+		if f.isRetimed() {
+			c.gaps = keyset.Span{From: min(c.gaps.From, f.Retimed.From), To: max(c.gaps.To, f.Retimed.To)}
+		}
 		for stage, span := range f.stages {
 			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
 			from := f.untimedFrom(stage, plain)
