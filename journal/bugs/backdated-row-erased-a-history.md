@@ -19,6 +19,6 @@ Those that validate in both and not when carried over went from 28 to 31 of that
 
 **Rejected.** Keeping every dropped look would bring back a good one whose mistyped year had been corrected. It would outrank all later evidence.
 
-**Left open.** Format 2 stored the same bytes for a dated row without keys and for one that repeated the last keys. The carry-over takes it for a look, as that release did. The four all have such a row, and so does the one history in 6,000 with rising dates. That one validates in a fresh record too once the row repeats the keys. Taking no such row for a look would lose real sightings. Eight of the other nine were read, and in each a backdated row had moved or dropped a good look.
+**Left open.** Format 2 stored the same bytes for a dated row without keys and for one that repeated the last keys. The carry-over takes it for a look, as that release did. The four all have such a row, and so does the one history in 6,000 with rising dates. That one validates in a fresh record too once the row repeats the keys. Taking no such row for a look would lose real sightings. In each of the other nine, a backdated row had moved or dropped a good look.
 
 **Tests.** `TestABackdatedMergedUpdateLeavesBadNewsAndRivals`. `TestAMergedUpdateWithoutKeysIsNoLook` is expected to fail.

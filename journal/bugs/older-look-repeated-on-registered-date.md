@@ -6,8 +6,8 @@ Found by: random histories.
 
 **Cause.** A date without keys repeats the look before it. So the row seemed to lack K2 in April.
 
-**Fix.** After an earlier look, a registered row's bare date is no look, unless its anchors are fixed.
+**Fix.** After an earlier look, a registered row's bare date is no look, unless its anchors are fixed. That [went too far](older-look-erased-a-failure.md).
 
 **A wrong first try.** With only that, a promise of February outranked the row's own settings of April, since the date had outranked it as a look. Such settings now keep their date in `settings_before`, as those of an update do.
 
-**Tests.** `TestAnOlderLookLeavesADatedRowWithoutKeysAsGoodAsAnUndatedOne`, `TestAnOlderLookRevivesNoPromiseThatADatedRowOutranks`.
+**Tests.** `TestAnOlderLookSpoilsNoDatedRowWithoutKeys`, `TestAnOlderLookRevivesNoPromiseThatADatedRowOutranks`.

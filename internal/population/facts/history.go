@@ -68,10 +68,10 @@ func (h *history) last() *look {
 	return &h.looks[len(h.looks)-1]
 }
 
-// onlyDates reports whether an event is the date of a registered row without keys, after a look. That row was written
-// without the look in mind, so it does not say that a resolver which can learn keys has learned none since.
+// onlyDates reports whether an event is the date of a registered row without keys, after a look with a new key.
+// That row was written without the look in mind. After any other look, it says what it would say alone.
 func (h *history) onlyDates(e event) bool {
-	return e.isBareDate() && h.last() != nil && !isFixed(h.row[value.Updates])
+	return e.isBareDate() && h.last() != nil && h.hasNewKey(h.last().trusted) && !isFixed(h.row[value.Updates])
 }
 
 // lookAt completes a fact. Learned keys alone keep the image, and a date alone says that nothing has changed.
@@ -81,7 +81,8 @@ func (h *history) lookAt(e event) look {
 	if last != nil && (e.Value+e.With == "" || last.anchors == h.image && last.learned == e.With) {
 		l := *last
 		l.event = e
-		if e.Value+e.With == "" && last.isSignal() && !e.isUndated() { // It shows no more than that signal did.
+		isAlone := e.isBareDate() && !isFixed(h.row[value.Updates])
+		if e.Value+e.With == "" && last.isSignal() && !e.isUndated() && !isAlone { // It shows no more than that signal.
 			l.Fact = last.Fact
 		}
 		return l

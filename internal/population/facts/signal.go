@@ -96,7 +96,10 @@ func (h *history) staysBehind() bool {
 			return false
 		}
 		held, _ := h.anchors(f.Value)
-		due := max(last.at, f.Dates.Last())
+		due := f.Dates.Last()
+		if !last.isBareDate() {
+			due = max(due, last.at)
+		}
 		if h.verifies(last.trusted, due) {
 			due -= rfc5011.HoldDown + longestSilence
 		}
