@@ -42,4 +42,8 @@ They stayed at first, since an account did not know a cache's anchors. They are 
 
 Deleting them lost one right `undecided` in 1,000 random inputs: [a further probe can restart a hold-down](bugs/untimed-doubt-fell-short.md). That has a rule of its own now.
 
-What remains is a near miss. A plain cache may delay a new key by up to a TTL, which `check` does not wait for. If the switch comes within that TTL, only the 256 largest caches are replayed at other hours, and the clients of small ones keep their draws. Doubting them all would have to last for ever, for a plan without a fault.
+## A switch within a TTL of the shortest wait
+
+A plain cache may delay a new key by up to a TTL, which `check` does not wait for. We first took that for a near miss, and left it to the replays of the 256 largest caches. It was a false `go`: with 300 caches in step, a TTL of two days and a switch after 32 days, three of six hours were a `go`, and at the others BIND and Knot clients failed. It takes a second restart at the switch, since a cache that keeps its hour delays the switch as much as the key.
+
+The hazard of a hold-down without leeway closes it, and `TestNoGoRestsOnTheHourOfSmallPlainCachesInStep` fails without that. From 34 days on, each hour is a `go`.

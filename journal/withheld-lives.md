@@ -16,7 +16,7 @@ Ten more were traced later. Five of them no longer complain.
 |---|---|
 | 7100239, 7100909 | The observation is false: it shows a key as stored that a BIND had only from its image. |
 | 7100716, 7200431 | The whole life leaves a repair open, and the observation shows it. |
-| 7100222 | An observation cannot show a helper's hold-down, so that starts again. This errs to the safe side for the key. But the helper restarts the resolver on another day, and a restart fails it while its cache is down. It is open: `TestAnObservationKeepsTheDayOfAHelpersRestart`. Keeping the hold-down would give the key sooner on a guess. |
+| 7100222 | An observation cannot show a helper's hold-down, so that starts again. This errs to the safe side for the key. But the helper restarts the resolver on another day, and a restart fails it while its cache is down. [Fixed](bugs/observation-moved-a-helpers-restart.md). |
 
 `TestRareLivesGetNoBetterVerdictFromLessEvidence` plays 901182 as drawn, and the five with a hold-down with corrected observations. They pass. The random test still reports all but the first. Its records show no hold-downs, and an excuse for observed resolvers could hide real bugs.
 

@@ -285,3 +285,34 @@ func TestAnExceptedCauseHidesNoDoubtOfATimer(t *testing.T) {
 		t.Errorf("%s. %s", got.Decision, got.Reason())
 	}
 }
+
+// The caches start in step, so their hour decides how late all their clients see the new key. They are too many to be
+// replayed. The plan passes check from a wait of 32 days on.
+func TestNoGoRestsOnTheHourOfSmallPlainCachesInStep(t *testing.T) {
+	testsize.Long(t)
+	failures := 0
+	for _, client := range []string{"rfc5011", "unbound", "bind", "knot"} {
+		for wait := 32 * 24; wait <= 35*24; wait += 12 {
+			p := rollover("", fmt.Sprintf(", {id: switch, at: %dh, sign: [B]}", 24+wait), "")
+			var goes, noGoes []int
+			for hour := -23; hour < 24; hour += 9 {
+				people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 300, users: 0, software: bind, validation: 'off', restarts: [{at: %dh}, {at: %dh1m}]}
+- {name: box, count: 600, upstream: isp, software: %s}`, hour, 24+wait, client)))
+				phases := run(t, newJob(t, p, people, 1))
+				if report.Decisive(phases).Decision == report.Go {
+					goes = append(goes, hour)
+				} else if phases[2].Fails > 300 {
+					noGoes = append(noGoes, hour)
+				}
+			}
+			failures += len(noGoes)
+			if len(goes) > 0 && len(noGoes) > 0 || len(goes) == 0 && wait == 35*24 {
+				t.Errorf("%s after %d hours: a go at the hours %v, and failures at %v", client, wait, goes, noGoes)
+			}
+		}
+	}
+	if failures == 0 {
+		t.Error("no hour fails anybody")
+	}
+}

@@ -49,7 +49,8 @@ func (h *harm) all() verdict.CauseSet { return h.bogus | h.refusal | h.silence |
 // them, and each change of its anchors.
 func (r *Resolver) weighOffers(now int64) {
 	f := &r.forwarding
-	if !r.exposed && f.exposure == (exposure{}) {
+	mayWaitAgain := f.fallenBack && f.fallsBackAt != 0 && r.behaviour.AnchorRefresh.Every > 0
+	if !r.exposed && !mayWaitAgain && f.exposure == (exposure{}) {
 		return
 	}
 	was := f.exposure
@@ -61,6 +62,9 @@ func (r *Resolver) weighOffers(now int64) {
 		if f.mayReject && r.profile.AsksWithoutCDFirst && !f.metError && len(r.Upstreams) > 1 {
 			r.weighEachUpstream(now, timesOutAt)
 		}
+	}
+	if mayWaitAgain {
+		r.weighUndatedRestart(now)
 	}
 	if was.aftermath != 0 && !r.reached(now, was.recoversAt.second()) {
 		f.aftermath, f.recoversAt = was.aftermath, was.recoversAt

@@ -16,7 +16,7 @@ import (
 //   - A cache that does not validate fetches nothing as it starts, but waits until a client asks.
 //   - One with keeps_probe_time may, after a restart, also probe at the hour that it had stored.
 //   - One with may_probe_when_static may probe although its anchors are fixed.
-//   - One whose settings changed at some time between two dates has its timers at any hour.
+//   - One that a change between two dates or a helper restarted on an unknown day has its timers at any hour.
 //
 // Such a program may meet a fault of the root that the model's misses. So it and all below it are in doubt through
 // each fault, and for one TTL more. The doubt is entered in the Account, and changes no event.
@@ -163,6 +163,8 @@ type fetcher struct {
 	cache bool
 	// sites has a bit for each that it may get a set from.
 	sites uint64
+	// retimedFrom is from when it may have restarted on an unknown day, or keyset.Never.
+	retimedFrom int64
 }
 
 // An untimedDoubt is what a hazard may do to one resolver.
@@ -199,16 +201,12 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 	}
 	way := w.wayThrough(chain)
 	for at, f := range chain {
-		if f.isRetimed() {
+		if f.Retimed != (keyset.Span{}) {
 			c.gaps = keyset.Span{From: min(c.gaps.From, f.Retimed.From), To: max(c.gaps.To, f.Retimed.To)}
 		}
 		for stage, span := range f.stages {
 			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
-			from := f.untimedFrom(stage, plain)
-			if f.isRetimed() {
-				from = min(from, f.Retimed.From)
-			}
-			untimed := keyset.Span{From: max(span.From, from), To: span.To}
+			untimed := keyset.Span{From: max(span.From, min(f.untimedFrom(stage, plain), f.retimedFrom)), To: span.To}
 			if untimed.From < untimed.To && err == nil {
 				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
@@ -219,6 +217,13 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 
 // appendFetchers appends each cache above a fetcher, once, and then that one.
 func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]fetcher, error) {
+	f.retimedFrom = keyset.Never
+	if f.Retimed != (keyset.Span{}) {
+		f.retimedFrom = f.Retimed.From
+	}
+	if restarts := w.undatedRestarts(f.Behaviour); len(restarts) > 0 {
+		f.retimedFrom = min(f.retimedFrom, restarts[0].From)
+	}
 	switch {
 	case len(f.Upstreams) > 0 && !f.ForwardFirst:
 	case f.Site == population.None:
@@ -248,8 +253,6 @@ func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]f
 	}
 	return append(chain, f), nil
 }
-
-func (f fetcher) isRetimed() bool { return f.Retimed != keyset.Span{} }
 
 // untimedFrom returns from when the model would lack one of a fetcher's timers, with the settings of one stage.
 func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool) int64 {
@@ -350,7 +353,7 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 		switch {
 		case h.setsBack == 0 && bogus|others != 0:
 			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})
-		case h.leeway != 0 && (plain || from[0].isRetimed()):
+		case h.leeway != 0 && (plain || from[0].retimedFrom < h.To):
 		case h.setsBack != 0 && bogus == 0:
 			continue
 		}
@@ -438,13 +441,14 @@ func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.
 	}
 	large := h.bytes > way.narrowest
 	cutOff := h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0)
-	switch retimed := f.isRetimed() && f.Retimed.From < h.To; {
+	retimed := f.retimedFrom < h.To
+	switch {
 	case cutOff && f.cache && (plain || retimed):
 		others |= cacheFaults
 	case cutOff && retimed:
 		others |= cacheFaults | verdict.SetOf(verdict.RootOutage)
 	}
-	if (f.cache || f.isRetimed()) && h.grown && large && way.fragile {
+	if (f.cache || retimed) && h.grown && large && way.fragile {
 		others |= tooLargeFor | cacheFaults
 	}
 	return bogus, others

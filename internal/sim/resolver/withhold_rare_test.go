@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/verdict"
 )
 
 // The generator's observations show no pending key. Where that matters, each case has pairs of what was drawn and
@@ -35,8 +35,52 @@ func TestAnOpaqueCacheKeepsTheDoubtOfASlowStartBelowIt(t *testing.T) {
 	}
 }
 
-func TestAnObservationKeepsTheDayOfAHelpersRestart(t *testing.T) {
-	known.Issue(t, withholdLives(t, 7100222, new(0), new(0)), errBetterVerdict)
+func TestAnObservationHidesNoRestartByAHelper(t *testing.T) {
+	if err := withholdLives(t, 7100222, new(0), new(0)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The helper ends its hold-down for B on day 31, and drops A on day 70. A brief trouble meets that restart or not.
+func TestAHelpersRestartOnAnUnknownDayIsInDoubt(t *testing.T) {
+	const (
+		helped  = "software: unbound, updates: manual, anchor_refresh: {every: 1d}"
+		lacking = ", observed_at: 20d, anchors: [A]"
+		later   = ", observed_at: 80d, anchors: [B], seen_before: [{at: 50d, anchors: [A, B]}]"
+	)
+	for _, c := range []struct {
+		day     int
+		seen    string
+		inDoubt bool
+	}{
+		{31, lacking, true}, {45, lacking, true}, {31, later, true}, {70, later, true}, {25, lacking, false},
+		{31, ", observed_at: 20d, anchors: [A, B]", false},
+	} {
+		trouble := fmt.Sprintf("%dd1m, for: 3h}]", c.day)
+		for _, way := range []struct{ sites, cache, box string }{
+			{sites: "sites: [{name: a, outages: [{from: " + trouble + "}]"},
+			{cache: ", offline: [{at: " + fmt.Sprint(c.day-1) + "d, for: 36h}]", box: ", upstream: isp, forward_first: true"},
+		} {
+			steps := fmt.Sprintf("{id: publish, at: 1d, publish: [B]}, {id: switch, at: 60d, sign: [B]}, "+
+				"{id: revoke, at: 69d23h, revoke: [A]}, {id: look, at: %dd}, {id: over, at: %[1]dd12h}", c.day)
+			if c.day < 60 {
+				steps = fmt.Sprintf("{id: publish, at: 1d, publish: [B]}, {id: look, at: %dd}, {id: over, at: %[1]dd12h}", c.day)
+			}
+			text := fmt.Sprintf(propertyPlan, date(0), date(22), "{publish: [A], sign: [A]}", steps) + way.sites
+			ids, records := verdictsOf(t, text, "groups:\n- {name: isp, count: 1, anchors: [A, B]"+way.cache+"}\n"+
+				"- {name: box, count: 20, "+helped+c.seen+way.box+"}\n"+
+				"- {name: client, count: 20, upstream: box, anchors: [A, B]}")
+			valid := 0
+			for i, got := range records["look"] {
+				if ids[i] != "isp-1" && got.Verdict == verdict.Validates {
+					valid++
+				}
+			}
+			if (valid == 0) != c.inDoubt {
+				t.Errorf("%+v, %+v: %d validate", c, way, valid)
+			}
+		}
+	}
 }
 
 func TestARegisteredLookPutsNoHelpersKeyIntoTheImage(t *testing.T) {

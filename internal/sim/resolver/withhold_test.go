@@ -2,7 +2,6 @@ package resolver_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -103,8 +102,6 @@ func TestARepairBehindACacheThatIsYetToBeObservedIsInDoubt(t *testing.T) {
 	}
 }
 
-var errBetterVerdict = errors.New("it validates")
-
 // withholdLives plays one case, and counts the phases that it compares.
 func withholdLives(t *testing.T, seed uint64, failures, cleared *int, corrections ...string) error {
 	t.Helper()
@@ -136,8 +133,8 @@ func withholdLives(t *testing.T, seed uint64, failures, cleared *int, correction
 			case is.Verdict != verdict.Validates:
 				*failures++
 			default:
-				return fmt.Errorf("case %d, %s in %s: %w, but with more evidence\n%+v%s%s%s",
-					seed, ids[i], step, errBetterVerdict, want, planText,
+				return fmt.Errorf("case %d, %s in %s: it validates, but with more evidence\n%+v%s%s%s",
+					seed, ids[i], step, want, planText,
 					partAbout(ids[i], known), partAbout(ids[i], withheld))
 			}
 		}
