@@ -41,7 +41,7 @@ Doing without the automaton would be a proof. With a stand-in of its own for eac
 
 ## Figures in a played phase
 
-The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census.
+The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census, and so does a small one after a million tries, [unless all is played](bugs/play-all-estimated-the-load.md).
 
 ## A cheaper closer look
 

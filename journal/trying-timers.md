@@ -10,4 +10,4 @@ One phase in the first 2,500 inputs still turned into a `go`, in a run that is a
 
 **A client that has fallen back** keeps its cache's doubt only while the cache is running, as meant. That was read, and run only by the property tests.
 
-**The plain scheduler.** From case 880000 on, `TestEqualsPlainScheduler` found no record that differs in 120 cases. But seven differ in a figure of load, such as `Offered` by up to 1%. Model 6 does so in 13 of its 120. The cause was not traced: `exactFigures` in `test/overload` allows for a census's figures, and this test does not.
+**The plain scheduler.** From case 880000 on, `TestEqualsPlainScheduler` found no record that differs in 120 cases. But seven differ in a figure of load, such as `Offered` by up to 1%. Model 6 does so in 13 of its 120. That is [fixed](bugs/play-all-estimated-the-load.md).

@@ -21,3 +21,7 @@ Ten more were traced later. Five of them no longer complain.
 `TestRareLivesGetNoBetterVerdictFromLessEvidence` plays 901182 as drawn, and the five with a hold-down with corrected observations. They pass. The random test still reports all but the first. Its records show no hold-downs, and an excuse for observed resolvers could hide real bugs.
 
 Since [a Knot may have forgotten an early key](bugs/knot-kept-an-early-key.md), its whole life leaves that key open, and an observation that the test makes up settles it. That too is more evidence. Of 700 cases from 9300000 on, the three complaints are all of this kind: 9300092, 9300369 and 9300618. In each the whole life is `unknown`, and does not fail.
+
+880007 and 880016 are of that kind too. With the Knot's early key taken away, and with `born: 0s` so that it keeps it, the whole life validates in the phase in question. So the observed one is right, and the whole life's `unknown` is only cautious.
+
+Of 1,200 cases from 7100000 on, six complain. Three are in the second table. 7101010 is a false observation: a cache's running hold-down is not shown, so the cache fails, and its client falls back to a frozen site whose set it can still verify. It passes once corrected. 7100190 and 7100736 have an `unknown` whole life below a Knot with an early key, and were not traced further.

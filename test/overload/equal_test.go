@@ -66,7 +66,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 				t.Fatalf("%s in %s (-plain +played):\n%s", whole.id(i), p.Step, cmp.Diff(want.Records[i][phase], record))
 			}
 		}
-		if diff := cmp.Diff(want.Loads[phase], p.Sites, exactFigures(job, whole.phases[:phase+1])); diff != "" {
+		if diff := cmp.Diff(want.Loads[phase], p.Sites, exactFigures(job)); diff != "" {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
 		comparePeaks(t, job, want.Shares, want.Loads[phase], p.Sites)
@@ -83,19 +83,9 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	return whole
 }
 
-// exactFigures leaves out of a comparison what comes from a census's sample. After a million tries in the phases so
-// far, the load of the seconds without drops is a census's too.
-func exactFigures(job *engine.Job, soFar []report.Phase) cmp.Option {
-	var events, seconds int64
-	for _, p := range soFar {
-		if p.Played != nil {
-			events = max(events, p.Played.Events)
-		}
-		for _, site := range p.Sites {
-			seconds += max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds)
-		}
-	}
-	if census.Everybody(job.Roster().Len()) && events-seconds <= 1<<20 {
+// exactFigures leaves out of a comparison what comes from a census's sample.
+func exactFigures(job *engine.Job) cmp.Option {
+	if census.Everybody(job.Roster().Len()) {
 		return cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt", "WhenNeeded")
 	}
 	return cmp.Comparer(func(a, b report.Load) bool {

@@ -66,12 +66,13 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	return c, j.addDenials(ctx, c)
 }
 
-// recountable returns for how many phases the play has had so few tries that another census has room for them.
-func (s *solution) recountable() int {
+// recountable returns for how many phases the play has had so few tries that another census is worth its time.
+// With PlayAll that is all of them.
+func (s *solution) recountable(budget int64) int {
 	const mostTries = 1 << 20
 	var seconds int64
 	for phase, played := range s.Played {
-		if played == nil {
+		if played == nil || budget == PlayAll {
 			continue
 		}
 		for _, site := range played.Sites {
@@ -88,7 +89,7 @@ func (s *solution) recountable() int {
 // population and the play are small enough, another census finds the rest, and otherwise the first stands in for that.
 func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 	var whole *census.Census
-	small := s.Played[:s.recountable()]
+	small := s.Played[:s.recountable(r.Job.budget)]
 	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(small, (*playedPhase).dropped) {
 		var sheets census.Sheets
 		sheets, err = r.sheets(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})

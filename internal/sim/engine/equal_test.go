@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/plan"
@@ -29,6 +30,12 @@ func TestEqualsPlainScheduler(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		compareWithPlain(t, newJob(t, p, pop, seed))
 	})
+}
+
+func TestPlayAllGivesTheWholeLoadAfterMillionsOfTries(t *testing.T) {
+	const seed = 880019
+	p, pop := populationtest.New(seed).Load(t)
+	compareWithPlain(t, newJob(t, p, pop, seed))
 }
 
 // Random cases meet these only once in hundreds.
@@ -49,6 +56,11 @@ profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
   - {name: small, count: 10, upstream: udp, edns: 1232}
   - {name: mixed, count: 10, upstream: bare, validation: {mix: [{share: 50%, value: off}, {share: 50%, value: null}]}}
 mends: [{owners: [net], from: 150d, tcp: true}]`,
+		"a helper may restart a resolver that has fallen back": `
+  - {name: cache, count: 2, offline: [{at: 5d, for: 150d}, {mean_gap: 20d, for: 3d}]}
+  - {name: helped, count: 20, software: unbound, updates: manual, upstream: cache, forward_first: true,
+     anchor_refresh: {every: 1d}, observed_at: {uniform: [10d, 200d]}, anchors: [K1]}
+  - {name: client, count: 40, upstream: helped}`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {
