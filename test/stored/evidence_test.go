@@ -16,11 +16,11 @@ import (
 // Archives have this record from 2c2f673d on, with the rows that the release imported for it.
 const evidenced, signalsFile = "evidenced", "signals.csv"
 
-// verdictsIn returns each resolver's verdict in a phase.
-func verdictsIn(t *testing.T, data, run, phase string) map[string]string {
+// verdictsAtSwitch returns each resolver's verdict in that phase.
+func verdictsAtSwitch(t *testing.T, data, run string) map[string]string {
 	t.Helper()
 	const id, verdict = 0, 4
-	verdicts, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", phase)
+	verdicts, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", "switch")
 	for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
 		verdicts[record[id]] = record[verdict]
 	}
@@ -41,7 +41,7 @@ func TestUpdatesPromisesAndLogsStillCountUnderThisModel(t *testing.T) {
 		}
 		expect := func(after string) {
 			t.Helper()
-			if diff := cmp.Diff(want, verdictsIn(t, data, evidenced, "switch")); diff != "" {
+			if diff := cmp.Diff(want, verdictsAtSwitch(t, data, evidenced)); diff != "" {
 				t.Fatalf("after %s:\n%s", after, diff)
 			}
 		}
@@ -80,7 +80,7 @@ func TestANewModelWithANewPopulationKeepsTheUpdates(t *testing.T) {
 		want := map[string]string{
 			"192.0.2.1": "validates", "192.0.2.2": "fails", "192.0.2.3": "validates", "192.0.2.4": "fails",
 		}
-		if diff := cmp.Diff(want, verdictsIn(t, u.data(), evidenced, "switch")); diff != "" {
+		if diff := cmp.Diff(want, verdictsAtSwitch(t, u.data(), evidenced)); diff != "" {
 			t.Error(diff)
 		}
 	})

@@ -67,7 +67,7 @@ func checkMergedRows(t *testing.T, retracted, switchDay, bank string) {
 		rollcall(t, data, "step", run, "publish", "--performed", "2021-01-11", "--note", "Ceremony 1")
 		rollcall(t, data, "step", run, "switch", "--performed", "2021-"+switchDay, "--note", "Ceremony 2")
 		want := map[string]string{"bank": bank, "shop": "fails", "campus": "unknown", "home": "validates"}
-		if diff := cmp.Diff(want, verdictsIn(t, data, run, "switch")); diff != "" {
+		if diff := cmp.Diff(want, verdictsAtSwitch(t, data, run)); diff != "" {
 			t.Errorf("%s:\n%s", run, diff)
 		}
 	}

@@ -29,7 +29,7 @@ func TestARecordWithUpdatesAndSignalsTakesMore(t *testing.T) {
 	}
 	expect := func(after string) {
 		t.Helper()
-		if diff := cmp.Diff(want, verdictsIn(t, data, "real", "switch")); diff != "" {
+		if diff := cmp.Diff(want, verdictsAtSwitch(t, data, "real")); diff != "" {
 			t.Fatalf("after %s:\n%s", after, diff)
 		}
 	}
