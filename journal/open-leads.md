@@ -1,53 +1,47 @@
-# Open weaknesses and leads of model 6
+# Open weaknesses and leads of model 7
 
-None of these has a test yet. Those that have one are the [known issues](../README.md#known-issues).
+None of these has a test yet. Those that have one are the [known issues](../README.md#known-issues). What a rule gives, or what cannot be fixed, is in the manual.
 
 **The journal**
 
-- Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
-- During an upgrade, revoking a replica counts keys, and not who is up.
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate. With round trips of 600 ms between replicas, a small rehearsal did not end in 45 s.
+- `Shrink` copies the whole file on Raft's loop.
 - One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
 - A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
-- A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start. While only the workers are of an earlier release, coordinators can be added and removed.
-- If a local folder of an earlier release loses `nodes/` and `authority/`, and a command then runs there, `backup --force` writes an empty backup.
+- A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start.
+- Founders that d9cac0c3 removed ask the coordinators only once, as they start. The spin models do not cover founding.
+- `cluster recover` needs hard links. It sets aside the link of a survivor that it does not choose, so that replica's new file is not on its volume.
+- When a backup is replaced, a deletion of format 6 or before is matched by the rehearsal's name alone.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
-- Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements, half of them on its seed, did not repeat that.
+- Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements did not repeat that.
 
 **The gate**
 
-- The search for help that came before the bad news is bounded, so it can miss some. Retracting a bad setting before raising that resolver's users also escapes it.
-- That search runs on a replica. It plays a small run's overload for as long as a `go` is possible, and may run out of memory on a large update that a `go` may need.
-- A posted finding cannot count a resolver that is registered later. Any address of a prefix ends its lack.
-- A running `watch` ends the approvals even when its count of jumps falls. One capture without queries for the keys keeps a jump from being lifted.
-- Two wrong namings of tags in a row can lift a lag. If only some steps of a postponement are saved, its earlier dates are not tried.
-- Among racing writes, an `observe --save` that was repeated after a lost answer once had its note in two entries.
-- One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
+- A row's `source` and `stated` are taken on trust.
+- A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
 
 **Verdicts**
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
-- At 150 connections, 154 queries fail 117 resolvers, but only 4 if a checkpoint splits the burst. A manual BIND that signalled the new key and then became a dnsmasq validates.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
+- An Unbound without `born` is taken to have had an early key for at most a year before its publication. A real one forgets it after 366 days.
+- If `state: lost` is added after an import, without `anchor_refresh`, a file that a helper wrote counts as the image.
+- A hold-down that begins late only because of a cache still goes by [the drawn hour](bugs/gap-ends-shared-one-hour.md) on its last day. The course for a failed start [may understate a Knot's flood](trying-gaps.md). Neither was seen.
+- The table of built-in keys follows the makers' releases. A distribution's backport gives a needless `fails`, until the row has `anchors`.
 
 **Facts**
 
-- After an upgrade from d9cac0c3 and retractions, some records keep an `assumed`, an opaque row or an observation that a record of this release would lose.
-- If two signal imports of d9cac0c3 share a day's sighting, only one can be retracted after the upgrade.
-- An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
-- Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. A harmless older signal makes a dated row without keys `unknown`.
-- In about two of 10,000 random histories, [a later row makes an `unknown` phase validate](later-rows.md).
+- Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates.
+- Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
+- An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**
 
-- Clipped TCP is counted in packets, and not in queries. TCP that is split across rotated files miscounted 5 of 500 sources. A capture on `any` beside seven slow mirrors gave 110 queries for 102.
-- `private-domain` is compared with the names in the hints, which may be stale. A guard that covers one version of IP makes a sound host `unknown`.
-- A local console that is killed leaves its sweep "computing". Deleting a trial makes those that follow from it be judged as a whole.
-- Hints with the class before the TTL make a BIND or PowerDNS `unknown`, although only Unbound refuses them. TCP that partial captures put in doubt leaves a registered resolver as it was.
-- `size` cannot raise a record's `tcp_connections`.
-- `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
+- The Lua of a PowerDNS that does not validate is not read, nor the policy zones that it names. A PowerDNS with `rpzPrimary` is always opaque.
+- pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
+- `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
 
 **The tests**
 
