@@ -17,7 +17,11 @@ func TestApprovals(t *testing.T) {
 		approvals := clients.Approvals{Books: b.newBooks(cluster, seed)}
 		ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
 		defer cancel()
-		underSchedule(t, cluster, approvals.Contests, approvals.Begin(ctx))
+		goOn := approvals.Begin(ctx)
+		if ctx.Err() != nil { // The rest of a story would only be refused.
+			t.Fatal("the stories did not all begin in time, although nothing was broken")
+		}
+		underSchedule(t, cluster, approvals.Contests, goOn)
 		b.judgeApprovals(t, approvals, dir)
 	})
 }
