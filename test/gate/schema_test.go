@@ -111,7 +111,8 @@ func (g grammar) isLeaf(f field) bool { return g.fields(f, f.schema) == nil }
 // words has what a field of some name may say, where the schema takes any text or number.
 var words = map[string][]any{
 	"software": {"knot", "bind", "dnsmasq"}, "base": {"knot", "bind"}, "site": {"north", "south"},
-	"upstream": {"cache", "pool"}, "owner": {"ann", "bob"}, "owners": {"bank"}, "name": {"east"}, "id": {"later"},
+	"upstream": {"cache", "pool", "unidentified"}, "owner": {"ann", "bob"}, "owners": {"bank"},
+	"name": {"east"}, "id": {"later"},
 	"assumed": {"upstream", "drop-ins", "path"}, "except": {"offline", "clock", "read-only-state"},
 	"when_read_only": {"continues"}, "when_all_revoked": {"stays-bogus"}, "failed_probe": {"leaves-cache"},
 	"after_pause": {"forgotten"}, "algorithms": {"RSASHA256"}, "bits": {1024, 1536}, "tag": {3613},

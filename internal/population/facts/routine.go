@@ -27,11 +27,17 @@ const GroupBit value.FieldSet = 1 << value.FieldCount
 // FleetPrefix begins the groups that an import of traffic makes of sources which fetch the keys in step.
 const FleetPrefix = "fleet-"
 
+// A sorting is the memory that one resolver after another is classed in.
+type sorting struct{ before, after, observed, stated []Fact }
+
+var sortings = sync.Pool{New: func() any { return new(sorting) }}
+
 // NotRoutine returns the fields in which a record differs from an earlier one by more than routine changes.
 func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
-	const ofARow = 8
-	before := w.standing(make([]Fact, 0, len(was.Facts)+ofARow), was)
-	after := w.standing(make([]Fact, 0, len(is.Facts)+ofARow), is)
+	room := sortings.Get().(*sorting)
+	defer sortings.Put(room)
+	before, after := w.standing(room.before[:0], was), w.standing(room.after[:0], is)
+	room.before, room.after = before, after
 	replaced := was.Registered != nil && is.Registered != nil && *was.Registered != *is.Registered
 	for _, f := range before {
 		mayGo := replaced && f.Turn == turnRegistered
@@ -39,7 +45,7 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 			fields |= f.bit()
 		}
 	}
-	observed, stated := make([]Fact, 0, ofARow), make([]Fact, 0, ofARow)
+	observed, stated := room.observed[:0], room.stated[:0]
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
@@ -49,6 +55,7 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 			stated = append(stated, f)
 		}
 	}
+	room.observed, room.stated = observed, stated
 	if fields != 0 || len(stated) == 0 && !replaced {
 		return fields
 	}
