@@ -46,6 +46,12 @@ func TestWhatIsRoutineTurnsOnWhatTheRecordHad(t *testing.T) {
 		"a copy that does not say what was stated": {
 			first: history, update: "id,edns,observed_at,source\nbank,1232,30d,files\n",
 		},
+		"such a copy on the day of one that does": {
+			first: history, update: "id,max_ttl,observed_at,source\nbank,1h,40d,files\n",
+		},
+		"a second copy of one day": {
+			first: history, update: "id,max_ttl,observed_at,source,stated\nbank,1h,40d,files,none\n", routine: true,
+		},
 		"such a copy with only keys and repeats": {
 			first: history, update: "id,edns,learned,observed_at,source\nbank,1400,K1 K2,50d,files\n", routine: true,
 		},

@@ -2,7 +2,7 @@
 
 Found by: sending the gate the files of an earlier release's importer, and rows written by hand.
 
-**How it showed.** 2c2f673d's `import state --set edns=1400` gave a file, `amend --update` took it as routine, and `revoke`
+**How it showed.** 2c2f673d's `import state --upstream 192.0.2.9=sound` gave a file, `amend --update` took it as routine, and `revoke`
 needed no reason. So did any row with a `source`, and a row of the operator's own with `assumed: learned`, which is read as
 a copy of format 2.
 
@@ -11,7 +11,10 @@ a copy of format 2.
 **Fix.** The importers of files and traffic write `stated: none`. A row without the cell observes only its keys, and its
 other values are routine only as repeats. It costs one more fact for each imported row.
 
-**Not fixed.** Whoever edits an importer's row and leaves its `stated` is believed. So is a second row of the same resolver,
-source and date, since equal facts join. A checksum would not help against intent, since the host's files can be edited too.
+**Not fixed.** Whoever edits an importer's row and leaves its `stated` is believed. A checksum would not help against intent,
+since the host's files can be edited too.
+
+**Wrong guess.** The first fix took any mark of the fact's date, so a plain import vouched for an old importer's row of the
+same day. Only a mark that comes with the amendment counts now.
 
 **Tests.** `TestWhatIsRoutineTurnsOnWhatTheRecordHad`, and the way `unsaid` in `test/gate`, for every field.

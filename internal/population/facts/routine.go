@@ -46,10 +46,11 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 		}
 	}
 	observed, stated := room.observed[:0], room.stated[:0]
+	marked := w.markedDates(was, is)
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
-		case f.isObserved(after):
+		case f.isObserved(after, marked):
 			observed = append(observed, f)
 		default:
 			stated = append(stated, f)
@@ -117,28 +118,44 @@ func (f *Fact) beyond(others []Fact) bool {
 	return true
 }
 
-// isObserved reports whether one of a resolver's facts is dated, and is something that its source can see. Beyond the
-// keys, its row must also have said what was stated: an earlier release's importer did not, nor does a row by hand.
-func (f *Fact) isObserved(all []Fact) bool {
-	if !f.isDated() || f.With == wasSet {
-		return false
+// markedDates returns those of the rows that a record has gained, and that say what was stated. An earlier release's
+// importer did not say that, nor does a row by hand.
+func (w *World) markedDates(was, is Record) (marked Dates) {
+	own := is.Registered
+	if own != nil && own.Row[value.Stated] != "" && (was.Registered == nil || *was.Registered != *own) {
+		marked = on(w.dateOfLook(own.Row[value.ObservedAt], own.Row[value.Learned]))
 	}
-	var saysWhatWasStated bool
-	for i := range all {
-		if mark := &all[i]; mark.Field == fieldStated && mark.Source == f.Source {
-			stated := StatedFields(&value.Row{value.Stated: mark.Value}) & f.givenBy()
-			isOfRow := mark.Dates.sharedWith(f.Dates) != ""
-			if stated != 0 && isOfRow || stated&(1<<value.SeenBefore) != 0 { // Those looks have other dates.
-				return false
+	for _, mark := range is.Facts {
+		if mark.Field == fieldStated && mark.isDated() && !mark.Retracted {
+			if i, known := was.Facts.find(&mark); known {
+				mark.Dates = mark.Dates.without(was.Facts[i].Dates)
 			}
-			isEarlierTCP := f.Source == Signal && f.setting() == value.TCP && f.Dates.Last() < mark.Dates.Last()
-			saysWhatWasStated = saysWhatWasStated || isOfRow || isEarlierTCP // Captures give that its own days.
+			marked = marked.with(mark.Dates)
 		}
 	}
+	return marked
+}
+
+// isObserved reports whether one of a resolver's facts is dated, and is something that its source can see. On a date
+// that is not marked, only the keys count.
+func (f *Fact) isObserved(all []Fact, marked Dates) bool {
+	states := func(mark Fact) bool {
+		if mark.Field != fieldStated || mark.Source != f.Source {
+			return false
+		}
+		stated := StatedFields(&value.Row{value.Stated: mark.Value}) & f.givenBy()
+		// The looks in seen_before have other dates than their row.
+		return stated&(1<<value.SeenBefore) != 0 || stated != 0 && mark.Dates.sharedWith(f.Dates) != ""
+	}
+	// Captures give TCP its own days, before that of the row.
+	isMarked := f.Dates.within(marked) ||
+		f.Source == Signal && f.setting() == value.TCP && f.Dates.Last() <= marked.Last()
 	switch {
+	case !f.isDated() || f.With == wasSet || slices.ContainsFunc(all, states):
+		return false
 	case f.Field == fieldKeys, f.Field == fieldTraffic:
 		return true
-	case !saysWhatWasStated:
+	case !isMarked:
 		return f.isLook() && f.Source != Signal
 	case f.Source == Files || f.Source == Configuration:
 		return f.Field == fieldOwnTCP || f.bit()&seenInFiles != 0
