@@ -103,7 +103,8 @@ func (r *Roster) isAmbiguous(name string) bool {
 	return isResolver && isGroup && (r.groups[g].size > 1 || r.groups[g].member(0) != index)
 }
 
-// RepeatedBy reports whether an extension adds nothing but mends that are still the last word of their owners.
+// RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order, and that
+// postpone none of their owners' later ones. So a late copy never brings back a date that has slipped.
 // Mends have no names, so Extend cannot refuse them as it does a repeat of anything else.
 func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	known := r.manifest.Mends
@@ -111,9 +112,26 @@ func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	if extended.Items() != r.manifest.Items()+len(added) {
 		return false
 	}
-	known = slices.DeleteFunc(slices.Clone(known), func(m Mend) bool { return !slices.ContainsFunc(added, m.meets) })
-	return len(added) <= len(known) && slices.EqualFunc(known[len(known)-len(added):], added,
-		func(a, b Mend) bool { return a.partOf(b) && b.partOf(a) })
+	same := func(a, b Mend) bool { return a.partOf(b) && b.partOf(a) }
+	for to := len(known); to >= len(added); to-- {
+		if from := to - len(added); slices.EqualFunc(known[from:to], added, same) {
+			return !r.wouldPostpone(from, to)
+		}
+	}
+	return false
+}
+
+// wouldPostpone reports whether any in a range of the mends has a later date than one after them for the same owner.
+func (r *Roster) wouldPostpone(from, to int) bool {
+	known := r.manifest.Mends
+	for i := from; i < to; i++ {
+		for k := to; k < len(known); k++ {
+			if known[i].meets(known[k]) && r.earliest(&r.mends[i]) > r.earliest(&r.mends[k]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Items counts the resolvers, profiles and mends. Every extension raises it.

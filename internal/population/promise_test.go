@@ -176,7 +176,7 @@ func TestAPromiseIsRetractedForTheOwnersThatAFileNames(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOwnersLastPromiseIsARepeat(t *testing.T) {
+func TestAPromiseIsNoRepeatIfItPostponesALaterOne(t *testing.T) {
 	const early, late = "{owners: [port], from: 10d, tcp: true},", "{owners: [mill, port], from: 40d, tcp: true},"
 	const stranger = "{owners: [dock], from: 5d, tcp: true},"
 	for known, want := range map[string]bool{

@@ -13,4 +13,6 @@ Found by: reading the rule on slips, and trying each doubt on 40 manual resolver
 
 **Left as it is.** `add_keys` and an install are different work, and an owner may promise one after the other. So neither postpones the other.
 
-**Tests.** `TestOnlyAnOwnersLastPromiseIsARepeat`, `TestAPromiseSlipsInEveryFormAndForASmallerShare`.
+**Tests.** `TestAPromiseIsNoRepeatIfItPostponesALaterOne`, `TestAPromiseSlipsInEveryFormAndForASmallerShare`.
+
+**Afterwards.** That fix took every promise but an owner's last for a new one, and CI's `TestARepeatedAdditionSavesNothingHoweverLate` failed: a late copy of the first date brought it back. A known promise is now added again only if that postpones a later one.
