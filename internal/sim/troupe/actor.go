@@ -70,7 +70,7 @@ type part struct {
 
 	player fastforward.Player
 	log    load.Log
-	drawn  *population.Resolver
+	drawn  lastDrawn
 	// ahead is the cue's, until so many entries as the ration have been logged.
 	ahead  int64
 	ration int
@@ -122,7 +122,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
-		peers: peers, clients: map[population.Met][]int32{}, drawn: new(population.Resolver),
+		peers: peers, clients: map[population.Met][]int32{},
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
 		each:     t.entriesEach(),

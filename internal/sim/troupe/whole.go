@@ -135,7 +135,7 @@ func (p *part) save(a *actor, steps int64) {
 	switch {
 	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes):
 		a.saved = new(fastforward.Checkpoint)
-		p.drawn = new(population.Resolver) // The checkpoint keeps the behaviour.
+		p.drawn.kept = true
 	case a.saved == nil || steps <= worthSavingAgain:
 		return
 	}
@@ -167,7 +167,21 @@ func (p *part) behaviourOf(a *actor) *population.Behaviour {
 	if a.saved != nil {
 		return a.saved.Behaviour()
 	}
-	shard := p.shards[p.Roster.ShardOf(int(a.index))]
-	shard.Draw(int(a.index)-shard.First, p.drawn)
+	if p.drawn.Resolver == nil || p.drawn.index != a.index {
+		if p.drawn.Resolver == nil || p.drawn.kept {
+			p.drawn = lastDrawn{Resolver: new(population.Resolver)}
+		}
+		shard := p.shards[p.Roster.ShardOf(int(a.index))]
+		shard.Draw(int(a.index)-shard.First, p.drawn.Resolver)
+		p.drawn.index = a.index
+	}
 	return &p.drawn.Behaviours[a.behaviour]
+}
+
+// lastDrawn serves all the actors of one resolver, since drawing any of its behaviours takes drawing them all.
+type lastDrawn struct {
+	*population.Resolver
+	index int32
+	// kept is set once a checkpoint points into it, so that no other resolver may be drawn there.
+	kept bool
 }
