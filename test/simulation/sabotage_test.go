@@ -347,6 +347,7 @@ func TestEachBugIsCaught(t *testing.T) {
 	violation := regexp.MustCompile(`(seed \d+ at|violation:) .*`)
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
 			target := []string{
 				"-run", cmp.Or(b.schedules, "TestSchedules"), ".", "-schedules", "1000", "-look-for", b.caughtAs,
 			}
