@@ -131,6 +131,13 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [past-figures](past-figures.md) | The earlier releases' timings, simulations and lab runs |
 | [trying-imports](trying-imports.md) | What was tried against model 7's importers |
 | [trying-storage](trying-storage.md) | What was tried against the fixes for lost data |
+| [trying-gate](trying-gate.md) | What was tried against the gate |
+| [trying-saved-logs](trying-saved-logs.md) | What was tried against saved lags and jumps |
+| [trying-facts](trying-facts.md) | What was tried against updates, promises and the carry-over |
+| [trying-gaps](trying-gaps.md) | What was tried against the bound on changes between two dates |
+| [trying-keys](trying-keys.md) | What was tried against images, pauses and early keys |
+| [trying-timers](trying-timers.md) | What was tried against the doubt of timers, and the lottery's start |
+| [trying-console](trying-console.md) | What was tried against the console's fixes |
 
 ## Replaced designs
 

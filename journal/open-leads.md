@@ -18,7 +18,9 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The gate**
 
-- A row's `source` and `stated` are taken on trust.
+- A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
+- A newcomer that is sent while reports are awaited counts as a turn, and so costs a needless reason.
+- Without a cluster, each command replays the log since the last snapshot. That took 2 s in the eighth month of daily imports.
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
 
 **Verdicts**
@@ -45,6 +47,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The tests**
 
+- `TestApprovals` once had four undue refusals at a load of 180, and its record was lost. [Its opening had probably run out of time](trying-gate.md).
+- `TestWithholdingAnyLifeGivesNoBetterVerdict` complains of about one case in 200. All that were traced are [the generator's](withheld-lives.md). 7100190 and 7100736 were not.
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help.
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.

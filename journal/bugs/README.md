@@ -16,8 +16,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [amended-forecast-ended-every-replica](amended-forecast-ended-every-replica.md) | An amendment of a forecast's branch ended every replica for good |
 | [amended-no-go-exited-0](amended-no-go-exited-0.md) | A no-go exited 0 if it was amended at the end of the wait |
 | [amendment-skipped-checks](amendment-skipped-checks.md) | An amendment skipped checks |
+| [amendments-reason-answered-for-lost-users](amendments-reason-answered-for-lost-users.md) | An amendment's own reason answered for the users that it took |
 | [anchor-files-were-read-too-kindly](anchor-files-were-read-too-kindly.md) | Anchor files were read more kindly than their programs read them |
 | [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
+| [another-log-answered-for-a-posted-finding](another-log-answered-for-a-posted-finding.md) | Another log of its day answered for a posted finding |
 | [any-reason-cleared-the-losses](any-reason-cleared-the-losses.md) | Any reason cleared the count of dropped resolvers |
 | [api-dropped-a-repeated-field](api-dropped-a-repeated-field.md) | The API dropped a field that was given twice |
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
@@ -27,6 +29,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [assumed-admission-missed-the-gate](assumed-admission-missed-the-gate.md) | A cache was assumed to admit its client, and nobody was told |
 | [assumed-site-was-no-fact](assumed-site-was-no-fact.md) | An assumed site was lost in an update, and never settled |
 | [authority-needed-every-endorsement](authority-needed-every-endorsement.md) | The authority needed every old endorsement |
+| [backdated-row-erased-a-history](backdated-row-erased-a-history.md) | A merged row with an earlier date erased a resolver's history |
 | [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
 | [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
@@ -127,6 +130,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [drops-hid-a-withdrawal](drops-hid-a-withdrawal.md) | A no-go was told as certain, although drops spared the resolvers |
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
 | [dry-run-hid-a-saved-lag](dry-run-hid-a-saved-lag.md) | The dry run of a reversible step hid a saved lag |
+| [each-course-drew-them-all](each-course-drew-them-all.md) | Each course of a resolver drew all the others again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
@@ -155,17 +159,21 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fault-test-could-not-measure-its-rounds](fault-test-could-not-measure-its-rounds.md) | `TestEveryRound` failed now and then before it made any fault |
 | [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
 | [fault-test-missed-double-counts](fault-test-missed-double-counts.md) | The fault test missed results that count twice |
+| [file-of-strays-hid-a-jump](file-of-strays-hid-a-jump.md) | A file of stray dates hid a jump |
 | [first-replicas-began-again](first-replicas-began-again.md) | The first replicas began a second history |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [folder-without-ports-was-ruined](folder-without-ports-was-ruined.md) | A restored folder was ruined by a command before its first start |
 | [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |
 | [foreign-tag-day-was-dropped](foreign-tag-day-was-dropped.md) | A day with only foreign tags was passed over |
+| [foreign-tag-passed-for-a-key](foreign-tag-passed-for-a-key.md) | A foreign tag passed for the key that a resolver lacked |
 | [forgery-stopped-binds-probes](forgery-stopped-binds-probes.md) | The exam's forged key set stopped a BIND's probes |
 | [forms-act-on-another-state](forms-act-on-another-state.md) | Forms acted twice, or on a run that had changed |
 | [founders-that-nobody-could-call](founders-that-nobody-could-call.md) | Founders that nobody could call began again |
 | [founders-were-not-called](founders-were-not-called.md) | Founders from an image began again beside survivors |
 | [full-journal-refused-delete](full-journal-refused-delete.md) | A full journal refused the deletion that would make room |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
+| [gap-ends-shared-one-hour](gap-ends-shared-one-hour.md) | Both ends of a gap set a resolver's timers to one lucky hour |
+| [gap-hid-a-stolen-key](gap-hid-a-stolen-key.md) | A restart in a gap could bring a stolen key back unnoticed |
 | [gap-was-sampled](gap-was-sampled.md) | A change between two dates was only sampled |
 | [gate-depends-on-replicas-memory](gate-depends-on-replicas-memory.md) | A small replica objects to a healthy record |
 | [gate-opened-where-its-search-had-not-looked](gate-opened-where-its-search-had-not-looked.md) | The gate opened wherever its search had not looked |
@@ -191,6 +199,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |
 | [hold-down-ran-through-doubt](hold-down-ran-through-doubt.md) | A key that was learned through a cache in doubt counted as sure |
 | [hung-disk-passes-for-healthy](hung-disk-passes-for-healthy.md) | A replica whose disk hung went on saying that it was healthy, and the leader |
+| [idle-bind-forgot-its-state](idle-bind-forgot-its-state.md) | A BIND forgot its state in a pause in which it never ran |
 | [idle-site-was-short](idle-site-was-short.md) | A site with one query in 80 seconds needed 29 a second, so months of a small run were played |
 | [image-after-a-look-failed-a-host](image-after-a-look-failed-a-host.md) | A copy without its state failed a host that nobody had seen to lack the key |
 | [image-outranked-stored-state](image-outranked-stored-state.md) | The image's keys were trusted beside the stored state |
@@ -233,6 +242,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [late-reboot-kept-state](late-reboot-kept-state.md) | A box that rebooted late was found to keep its state |
 | [late-write-got-an-older-namesakes-answer](late-write-got-an-older-namesakes-answer.md) | A late write got the answer that d9cac0c3 gave to a namesake |
 | [late-write-was-answered-with-a-namesake](late-write-was-answered-with-a-namesake.md) | A late write changed a namesake, or was answered with it |
+| [later-copy-cleared-a-forwarder](later-copy-cleared-a-forwarder.md) | A later copy cleared a forwarder that nobody had identified |
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
@@ -256,6 +266,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
 | [lone-replica-began-again](lone-replica-began-again.md) | A lone replica began an empty journal, and its backup replaced the good one |
 | [long-findings-held-up-the-replicas](long-findings-held-up-the-replicas.md) | Long findings held up every replica |
+| [look-dated-an-early-key](look-dated-an-early-key.md) | An observation began an early key's wait again |
 | [look-gave-back-a-dropped-key](look-gave-back-a-dropped-key.md) | An observation gave a resolver a key that an install had dropped |
 | [look-ignored-the-path](look-ignored-the-path.md) | A look gave a second sighting that the path forbade |
 | [look-put-helpers-key-in-image](look-put-helpers-key-in-image.md) | Any look at the anchors put a helper's key into the image |
@@ -307,6 +318,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [objections-were-listed-twice](objections-were-listed-twice.md) | The report and `approve` knew fewer objections than the gate |
 | [observation-gave-a-second-sighting](observation-gave-a-second-sighting.md) | An observed pending key always counted as seen twice |
 | [observation-hid-a-lag](observation-hid-a-lag.md) | A later observation, or a longer log, lifted a lag of the signals |
+| [observation-moved-a-helpers-restart](observation-moved-a-helpers-restart.md) | An observation moved a helper's restart out of trouble |
+| [observe-compared-unplayed-time](observe-compared-unplayed-time.md) | `observe`, `backout` and `sensitivity` told of time that was not played |
 | [observe-lost-a-race](observe-lost-a-race.md) | `observe` exited 4 if a colleague moved a date meanwhile |
 | [observe-panicked-on-an-unread-plan](observe-panicked-on-an-unread-plan.md) | `observe` panicked when an earlier plan could not be read |
 | [obsolete-forecast-was-not-marked](obsolete-forecast-was-not-marked.md) | An obsolete `go` stayed unmarked in the journal |
@@ -316,8 +329,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [old-key-skipped-the-hold-down](old-key-skipped-the-hold-down.md) | A key of long ago skipped the hold-down |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [old-log-cannot-be-checked](old-log-cannot-be-checked.md) | A log of d9cac0c3 needs a reason after `--new-model` |
+| [old-log-lifted-a-lag-of-shares](old-log-lifted-a-lag-of-shares.md) | An old log lifted a lag of the shares after an amendment |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
 | [older-label-beat-a-newer](older-label-beat-a-newer.md) | An older label beat a newer one |
+| [older-look-erased-a-failure](older-look-erased-a-failure.md) | An older signal erased a dated row's failure |
 | [older-look-repeated-on-registered-date](older-look-repeated-on-registered-date.md) | An older look was repeated on a registered row's date |
 | [one-capture-blinded-watch](one-capture-blinded-watch.md) | One bad or misdated capture blinded `watch` |
 | [one-file-trusted-servers-and-exports](one-file-trusted-servers-and-exports.md) | `ca.pem` trusted retired authorities, and exports knew no revocations |
@@ -352,12 +367,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
 | [plain-cache-fetched-unasked](plain-cache-fetched-unasked.md) | A cache without validation fetched the key set unasked |
+| [plain-cache-replays-were-blind](plain-cache-replays-were-blind.md) | The replays of a large plain cache missed its luck |
 | [plain-judge-lacked-the-twin](plain-judge-lacked-the-twin.md) | The plain judge did not look behind excepted causes |
 | [planner-changed-a-colleagues-run](planner-changed-a-colleagues-run.md) | A planner replaced a colleague's study, or resumed their cancelled run |
 | [planner-reached-other-runs](planner-reached-other-runs.md) | A planner reached other people's runs |
 | [planners-refusal-was-not-final](planners-refusal-was-not-final.md) | A planner's refusal did not settle their earlier copy |
 | [plans-end-changed-a-tolerance-of-expiry](plans-end-changed-a-tolerance-of-expiry.md) | A later end of the plan changed whether a drifting clock tolerates an expired set |
 | [plans-end-reached-back-through-a-drift](plans-end-reached-back-through-a-drift.md) | The plan's end reached earlier phases through a drifting clock |
+| [play-all-estimated-the-load](play-all-estimated-the-load.md) | `--play-all` reported an estimate of the load |
 | [play-looked-at-a-settled-page](play-looked-at-a-settled-page.md) | The play looked at a page that it had settled |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [play-stopped-while-a-worker-restarted](play-stopped-while-a-worker-restarted.md) | A play stopped while its large worker restarted |
@@ -406,6 +423,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [recovery-had-no-warrant](recovery-had-no-warrant.md) | A recovery stranded members that still reached a replica |
 | [refused-removal-was-saved](refused-removal-was-saved.md) | A refused removal was saved later |
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
+| [registered-copy-put-helpers-key-in-image](registered-copy-put-helpers-key-in-image.md) | A registered copy put a helper's key into the image |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
 | [relay-that-sets-cd-was-left-out](relay-that-sets-cd-was-left-out.md) | A relay that sets the CD bit was left out, although its users get no validation |
 | [released-program-keeps-its-bugs](released-program-keeps-its-bugs.md) | The released program keeps two bugs beside this one |
@@ -428,6 +446,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [replaced-objection-needs-no-seal](replaced-objection-needs-no-seal.md) | One objection replaces another unnoticed |
 | [replaced-replica-still-counted](replaced-replica-still-counted.md) | A replica and its replacement both counted |
 | [replica-plays-withdrawn-plan](replica-plays-withdrawn-plan.md) | A replica plays a withdrawn plan's overload to its end |
+| [respelled-id-lost-its-facts](respelled-id-lost-its-facts.md) | A new population lost the facts of an id in another spelling |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
@@ -443,6 +462,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [retracted-repeat-took-registered-cells](retracted-repeat-took-registered-cells.md) | Retracting an old update took the registered row's cells |
 | [retraction-missed-its-look](retraction-missed-its-look.md) | A retraction was saved although it missed the look that it was for |
 | [retraction-took-another-imports-days](retraction-took-another-imports-days.md) | A retraction took the days of another import |
+| [retraction-took-repeated-bad-news](retraction-took-repeated-bad-news.md) | A retraction took bad news that another file had repeated |
 | [retraction-took-too-much-or-nothing](retraction-took-too-much-or-nothing.md) | A retraction took too much, or nothing |
 | [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` missed the tries that follow a burst, and more in short phases |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
@@ -518,6 +538,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slipped-promise-held-from-first-date](slipped-promise-held-from-first-date.md) | A promise that had slipped still held from its first date |
 | [slips-in-upgrading-and-moving](slips-in-upgrading-and-moving.md) | Small slips in upgrading, moving a replica and naming members |
+| [slips-that-did-not-slip](slips-that-did-not-slip.md) | Some promises slipped and still held |
 | [slow-amendment-reached-a-namesake](slow-amendment-reached-a-namesake.md) | An amendment that began on a rehearsal was saved in the real rollover that took its name |
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
@@ -568,6 +589,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [traffic-narrowed-what-it-could-not-see](traffic-narrowed-what-it-could-not-see.md) | A capture confined a resolver to one site, and shortened its TTLs |
 | [transfers-never-ended](transfers-never-ended.md) | Transfers never ended |
 | [trial-of-trial-forgets-past](trial-of-trial-forgets-past.md) | A trial of a trial forgot the real rollover's past |
+| [trial-opened-on-its-pasts-seed](trial-opened-on-its-pasts-seed.md) | A trial opened on the seed of its past, and the gate's objections were out of sight |
 | [tries-that-playing-missed](tries-that-playing-missed.md) | The try after a rejected reply took no capacity, and loss never combined with drops |
 | [troupe-outgrew-its-room](troupe-outgrew-its-room.md) | A troupe outgrew its room |
 | [truncations-were-misjudged](truncations-were-misjudged.md) | Truncations were forgotten, or proved too much |
@@ -588,9 +610,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [undated-program-was-tried-at-two-instants](undated-program-was-tried-at-two-instants.md) | An undated program's anchors were tried at only two instants |
 | [unknown-looks-well](unknown-looks-well.md) | Pages showed what was not known as good news |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
+| [unmarked-rows-passed-for-observations](unmarked-rows-passed-for-observations.md) | A row that did not say what was stated passed for an observation |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |
 | [unreachable-private-root-validated](unreachable-private-root-validated.md) | A host that cannot reach a private root validated |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
+| [untimed-doubt-fell-short](untimed-doubt-fell-short.md) | The doubt of a timer did not reach all whom it could fail |
 | [untimed-fetch-validated](untimed-fetch-validated.md) | A resolver validated by a timer that the real program does not keep |
 | [up-outgrew-its-budget](up-outgrew-its-budget.md) | The nodes of `up` got more than its budget |
 | [up-outgrew-its-machine](up-outgrew-its-machine.md) | The nodes of `up` together outgrew the machine |
