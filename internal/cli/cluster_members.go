@@ -62,13 +62,22 @@ func (a *app) addAt(ctx context.Context, home *folder.Folder, role pki.Role, add
 
 // addAnywhere keeps the address that it chooses until the outcome is known, so that a repeat is the same addition.
 func (a *app) addAnywhere(ctx context.Context, home *folder.Folder, role pki.Role) error {
-	newcomer, err := home.Newcomer(role, home.Pending(role))
-	if err == nil {
-		err = home.SetPending(role, newcomer.Address)
+	if _, err := home.Newcomer(role, ""); err != nil && home.Pending(role) == "" {
+		return err
 	}
-	if err == nil {
-		err = a.addAt(ctx, home, role, newcomer.Address)
-	}
+	err := withMembers(ctx, home, func(ctx context.Context, m members) error {
+		newcomer, err := home.Newcomer(role, home.Pending(role))
+		if err != nil { // No node has joined there, and another program has taken the port.
+			newcomer, err = home.Newcomer(role, "")
+		}
+		if err == nil {
+			err = home.SetPending(role, newcomer.Address)
+		}
+		if err != nil {
+			return err
+		}
+		return a.addMember(ctx, m, role, newcomer.Address)
+	})
 	if err == nil || fault.KindOf(err) == fault.Refused || fault.KindOf(err) == fault.BadInput {
 		return cmp.Or(err, home.SetPending(role, ""))
 	}

@@ -438,6 +438,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repair-was-sure-behind-an-opaque-cache](repair-was-sure-behind-an-opaque-cache.md) | A repair was sure behind an opaque cache |
 | [repeat-refused-after-an-upgrade](repeat-refused-after-an-upgrade.md) | The repeat of a saved amendment was refused after an upgrade |
 | [repeated-add-made-two-nodes](repeated-add-made-two-nodes.md) | A repeated `cluster add` made two nodes |
+| [repeated-addition-met-a-taken-port](repeated-addition-met-a-taken-port.md) | A repeated addition was refused for a port that it had chosen itself |
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |

@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 // This keeps a command's own work on the one thread that killAfter traces.
@@ -176,5 +177,18 @@ func TestChangesCanBeKilledAnywhere(t *testing.T) {
 			killEverywhere(t, 6, func() []string { return in(copyOf(t, site), c.then) },
 				func(t *testing.T, dir string) { start(t, "runs", "--data", dir).expect(t, 0) })
 		})
+	}
+}
+
+func TestARepeatedAdditionTakesAnotherPortIfItsOwnIsTaken(t *testing.T) {
+	t.Parallel()
+	site := t.TempDir()
+	startUp(t, site, "--replicas=3", "--coordinators=1", "--workers=1").stop(syscall.SIGTERM)
+	stranger := must.Have(net.Listen("tcp", "127.0.0.1:0"))
+	defer stranger.Close()
+	must.Have(0, must.Have(folder.Open(site)).SetPending(pki.Coordinator, stranger.Addr().String()))
+	start(t, "cluster", "add", site, "coordinator").expect(t, 0)
+	if got := must.Have(must.Have(folder.Open(site)).Layout()).Coordinators; len(got) != 2 {
+		t.Errorf("the coordinators are %v", got)
 	}
 }
