@@ -104,7 +104,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [checks-of-model-6](checks-of-model-6.md) | The large runs that checked model 6 |
 | [reuse-of-model-6](reuse-of-model-6.md) | How far the reuse of reports was checked |
 | [cost-of-model-6](cost-of-model-6.md) | What the fixes since d9cac0c3 cost in time |
-| [open-leads](open-leads.md) | What is suspected or weak in model 6, and has no test yet |
+| [checks-of-model-7](checks-of-model-7.md) | The large runs that checked model 7, and what its fixes cost |
+| [open-leads](open-leads.md) | What is suspected or weak in model 7, and has no test yet |
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
@@ -176,3 +177,4 @@ These files still hold, but for one part each.
 | [final-refusals](final-refusals.md) | Layers that refused a write by themselves | [one-outcome](one-outcome.md) |
 | [abandoned-runs](abandoned-runs.md#memory) | A guard that interrupted the oldest run | [memory-budget](memory-budget.md) |
 | [lab-paths](lab-paths.md#chance) | Keeping a program's choice of server out of the lab | [worst-server](worst-server.md) |
+| [gate-by-outcomes](gate-by-outcomes.md) | The search for an amendment that a `go` needs | [routine-amendments](routine-amendments.md) |

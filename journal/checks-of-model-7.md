@@ -1,0 +1,43 @@
+# Checks of model 7
+
+The last change of a rule was 7eb24501. The first four checks ran at 15476286, on a crowded machine of 32 cores. [The manual](../docs/internals/testing.md) has their arguments.
+
+| Check | Result | Wanted |
+|---|---|---|
+| 30,000 fresh cases against the plain scheduler | Equal, in eight minutes on twelve cores | Equal |
+| 504 fresh scenarios in the lab, on Debian 12 | No missed failure; 468 agree and 35 are lucky | None missed that model 6 caught |
+| The outside cases | 672 right; four others below | All |
+| The examples' decisions, on seed 1 | Unchanged; below | Each `go` stays one |
+| [Changes between two dates](trying-gaps.md), on ten fresh seeds | No false `validates`; at worst 0.91% needlessly `unknown` | None; under 1% |
+| [2,000 records with amendments of every field](routine-amendments.md) | No gate open after one that is not routine | None |
+| [730 days of imports, logs and moved dates](trying-gate.md) | No reason needed | None |
+
+The last three ran earlier, before a few further fixes.
+
+## The examples
+
+| Example | Model 6 | Model 7 | Most unknown users, in both |
+|---|---|---|--:|
+| `rsa-to-ecdsa`, and the three plans of `record` | `go` | `go` | 0 |
+| `halvard` with `users_failing: 2%, after: 72h` | `go` | `go` | 683,719 |
+| `halvard` with its own limits | `no-go` | `no-go` | 683,719 |
+| `emergency`, `walk` | `no-go` | `no-go` | 0 |
+
+## The four other cases
+
+| Case | Why |
+|---|---|
+| `newer-forwarders` | It fails, and [we hold it to be wrong](bugs/knot-kept-an-early-key.md). Two separate checks in the lab came to that. |
+| `distant-replicas-lose-their-leader` | It fails, as before. Replicas on several continents are still to be built. |
+| `chance-floods-meet` | It takes over ten minutes, as before, and had not ended. |
+| `freezes-outgrow-budget` | Its first rehearsal timed out at a load of 80 or more, as it does with 2c2f673d. |
+
+## What it cost
+
+The source grew from 162,373 lines of Go to about 164,900, counting the tests' harnesses but not the tests. The gate's search and the imitated timers went, but nearly every other fix added more than it replaced. `sensitivity` of a `go` whose overload is played takes [nearly three times as long](sensitivity.md).
+
+## What went wrong on the way
+
+- A property test of gaps had its changes moved from noon to midnight, which hid a false `validates`. [That was undone](trying-gaps.md), and the bug fixed.
+- The first rule for timers brought two false `go`s of its own, which [a second check found](trying-timers.md).
+- Fixes that passed their own packages' tests broke others: a repeated promise, a sample's columns, and [the cost of a course](bugs/each-course-drew-them-all.md). Only a whole run of CI showed those.
