@@ -483,6 +483,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [round-outgrew-memory](round-outgrew-memory.md) | One round of a play could outgrow any memory |
 | [run-was-blamed-for-a-passing-job](run-was-blamed-for-a-passing-job.md) | A run was blamed for a job that came and went |
 | [run-was-blamed-for-one-that-had-ended](run-was-blamed-for-one-that-had-ended.md) | A run was blamed for the memory of one that had just ended |
+| [runner-came-into-doubt-unseen](runner-came-into-doubt-unseen.md) | A runner came into doubt without its flood |
 | [runner-was-final-too-soon](runner-was-final-too-soon.md) | A play lost one try, and so found other shares |
 | [running-watch-missed-news](running-watch-missed-news.md) | A running `watch` missed a jump, or saw one in a copy |
 | [running-watch-went-deaf](running-watch-went-deaf.md) | A running watch stopped reading, and showed that all was well |
