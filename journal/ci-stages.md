@@ -23,3 +23,7 @@ Three stages: simulations, programs, and the fault test alone. A new package fal
 The coordinator's, the worker's and the guard's tests already ran under `synctest`. Two tests of cancelled sweeps now do. Most others that sleep wait on sockets or processes, which `synctest` cannot see.
 
 `TestDownloadsThatAreNotReadWaitForEachOther` was moved too, and moved back. Readers share one guard of memory in a process, and its channel ends the test binary when a later test closes it from outside the bubble.
+
+## The long tail
+
+A first whole run had five scripts of the first stage done in six minutes, and waited ten more for a few of the 400 plays. Since changes between two dates are bounded, a resolver has many more courses, and a lottery with the most load counts them all at once. `changing/35` went from 0.75 seconds to over 50, and `changing/371` from 1.3 to 24, of which the plain scheduler has half. That comparison now starts first, and runs beside all stages. The cost itself is [an open lead](open-leads.md).
