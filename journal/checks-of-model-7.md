@@ -8,11 +8,11 @@ The last change of a rule was 7eb24501. The first four checks ran at 15476286, o
 | 504 fresh scenarios in the lab, on Debian 12 | No missed failure; 468 agree and 35 are lucky | None missed that model 6 caught |
 | The outside cases | 672 right; four others below | All |
 | The examples' decisions, on seed 1 | Unchanged; below | Each `go` stays one |
-| [Changes between two dates](trying-gaps.md), on ten fresh seeds | No false `validates`; at worst 0.91% needlessly `unknown` | None; under 1% |
-| [2,000 records with amendments of every field](routine-amendments.md) | No gate open after one that is not routine | None |
+| [Changes between two dates](trying-gaps.md), on ten fresh seeds | No false `validates`; at worst 0.86% needlessly `unknown` | None; under 1% |
+| [2,000 records with amendments of every field](routine-amendments.md) | No gate open in the 1,570 with one that is not routine. 2c2f673d objected in none that now passes. | None |
 | [730 days of imports, logs and moved dates](trying-gate.md) | No reason needed | None |
 
-The last three ran earlier, before a few further fixes.
+The gaps (seeds 91001 to 91010) and the 2,000 records (from 30000 and 40000) ran there too. The 730 days ran before the gate's last fix. One shortcut of the play [was fixed](bugs/runner-came-into-doubt-unseen.md) afterwards.
 
 ## The examples
 
@@ -29,7 +29,7 @@ The last three ran earlier, before a few further fixes.
 |---|---|
 | `newer-forwarders` | It fails, and [we hold it to be wrong](bugs/knot-kept-an-early-key.md). Two separate checks in the lab came to that. |
 | `distant-replicas-lose-their-leader` | It fails, as before. Replicas on several continents are still to be built. |
-| `chance-floods-meet` | It takes over ten minutes, as before, and had not ended. |
+| `chance-floods-meet` | It takes over ten minutes, as before, and its own limit of 15 ended it on the crowded machine. |
 | `freezes-outgrow-budget` | Its first rehearsal timed out at a load of 80 or more, as it does with 2c2f673d. |
 
 ## What it cost

@@ -4,6 +4,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The journal**
 
+- While most replicas restart every few seconds, [an election seldom gets its turn](bugs/quick-restart-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate. With round trips of 600 ms between replicas, a small rehearsal did not end in 45 s.
 - `Shrink` copies the whole file on Raft's loop.
@@ -26,6 +27,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **Verdicts**
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
+- A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 20 to 100 times as long](ci-stages.md#the-long-tail), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 - An Unbound without `born` is taken to have had an early key for at most a year before its publication. A real one forgets it after 366 days.

@@ -11,3 +11,5 @@ Found by: a test on real processes.
 **Test.** `TestFoundersListenAtEveryStart`.
 
 **Cost.** Once most replicas restart together, the journal waits 2.5 s more. A replica that restarts beside a working majority does not wait.
+
+That cost shows in the fault test. Run beside CI's second stage, at a load of about 80, `TestMonitoring` had no step acknowledged in its 12 schedules, and no violation in 4,750 calls. Six runs on an otherwise idle machine all passed, three of them only in the fourth schedule. A guard that waits for the healed cluster was drafted and dropped, since the test is not wrong where it is meant to run. It is unchanged, and has less room than before.
