@@ -17,6 +17,7 @@ groups:
     count: 4500
     software: *healthy
     anchors: [KSK-2010, KSK-2017]
+    born: {uniform: [2017-02-02, 2017-06-01]} # IANA has listed KSK-2017 since the first of these dates.
   - name: updated-in-time
     count: 1050
     software: *healthy

@@ -20,6 +20,6 @@ Found by: [the test of gaps](../bounded-gaps.md#the-hour-of-a-change), once it d
 - *A hold-down begins at the publication.* It may begin at the resolver's birth (2825), or when it begins to validate.
 - *A key in the image needs no hold-down.* BIND stores none that is yet to be published (3811, 3162, 4149). The rule for bad signatures had the same mistake, and a row of its test demanded it. With the fault moved onto its probe, that row's BIND fails for good.
 
-**Left to luck.** A hold-down that begins late because of a cache above the resolver is not doubted. Its last day then goes by the draw, as for any timer.
+**Left to luck at first:** [a hold-down that begins late](late-hold-down-went-by-its-hour.md).
 
 **Tests.** `TestNoDayOfChangeFailsAResolverThatValidatesInItsGap`, which always includes these histories, and `TestTheDoubtOfATimerReachesAllWhomItCouldFail`.

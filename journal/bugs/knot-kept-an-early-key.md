@@ -22,6 +22,6 @@ An outside check of forwarders expects `validates` too, for a Knot without `born
 
 The three must have the same records, so only `unknown` is right for all. Without the start, this Knot differs from that of our test only in its short overlap, and in not being off. Excusing either brings back the last row. `check` does find an error in a short overlap, but that makes only the switch `undecided`, and the phases after it would be a false `go`. So the fix stays.
 
-**Still open.** An Unbound without `born` is taken to have had a key for a year at most at its publication. A real one that has had it for over 366 days forgets it. The same argument would put every Unbound with an early key in doubt.
+**Afterwards.** The bound of a year left [the same false `go` for Unbound](unbound-kept-an-early-key.md), and is gone.
 
-**Tests.** `TestAKnotMayForgetAKeyBeforeTheFirstPublication`, and those above.
+**Tests.** `TestAProgramMayForgetAKeyBeforeTheFirstPublication`, and those above.

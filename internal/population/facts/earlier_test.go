@@ -85,7 +85,7 @@ func TestARetractedSettingLeavesNoPast(t *testing.T) {
 func TestTheClientsOfAMendedCacheFailOnlyUntilThen(t *testing.T) {
 	t.Parallel()
 	const loss = "id,observed_at,loss\na,"
-	phases := phasesOf(t, after(t, "id,software,anchors,upstream\na,unbound,K1 K2,\nb,unbound,K1 K2,a",
+	phases := phasesOf(t, after(t, "id,software,born,anchors,upstream\na,unbound,0s,K1 K2,\nb,unbound,0s,K1 K2,a",
 		loss+"110d,100%", loss+"150d,0%"))
 	if phases[2].Fails != 2 || phases[3].Validates != 2 {
 		t.Errorf("%d fail in switch, and %d validate in revoke", phases[2].Fails, phases[3].Validates)

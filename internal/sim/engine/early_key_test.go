@@ -9,7 +9,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-func TestAKnotMayForgetAKeyBeforeTheFirstPublication(t *testing.T) {
+func TestAProgramMayForgetAKeyBeforeTheFirstPublication(t *testing.T) {
 	p := must.Have(plan.Parse("plan", []byte(`
 start: 2027-01-01
 end: 260d
@@ -21,7 +21,8 @@ limits: {users_failing: 1%, except: [offline]}`)))
 	const away = ", offline: [{at: 199d, for: 42d}]"
 	for fields, want := range map[string]report.Decision{
 		"knot" + away: report.Undecided, "knot": report.Go, "knot, born: 150d" + away: report.Go,
-		"unbound" + away: report.Go,
+		"unbound" + away: report.Undecided, "unbound": report.Go, "unbound, born: 0s" + away: report.Go,
+		"unbound, born: -200d" + away: report.NoGo,
 	} {
 		people := must.Have(population.Parse("people.yaml",
 			[]byte("groups: [{name: isp, count: 1, anchors: [A, B], software: "+fields+"}]")))

@@ -316,3 +316,33 @@ func TestNoGoRestsOnTheHourOfSmallPlainCachesInStep(t *testing.T) {
 		t.Error("no hour fails anybody")
 	}
 }
+
+// The root is frozen at the publication, so every hold-down begins late. A restart of the cache at the switch leaves
+// no old set by which one could still end.
+func TestAHoldDownThatBeginsLateNeedsItsLeewayToo(t *testing.T) {
+	const pair = `
+- {name: isp-%s, count: 1, software: bind, updates: manual, anchors: [A, B], restarts: [{at: %dh1m}],
+   settings_before: [{%s, edns: 4000}]}
+- {name: box-%[1]s, count: 1, upstream: isp-%[1]s%[4]s}`
+	failures := 0
+	for _, seen := range []string{"", ", observed_at: 20d, learned: [A, {key: B, pending_since: 6d1h}]"} {
+		for switched := 36*24 + 6; switched < 44*24; switched += 12 {
+			p := rollover("", fmt.Sprintf(", {id: switch, at: %dh, sign: [B]}, {id: look, at: 50d}", switched),
+				"}\nsites:\n- {name: n, frozen: [{from: 12h, for: 5d12h}]")
+			groups := "groups:" + fmt.Sprintf(pair, "gap", switched, "at: 0s, changed_by: 2d", seen)
+			for hour := 5; hour < 48; hour += 6 {
+				exact := fmt.Sprintf("at: %dh, changed_by: %[1]dh1s", hour)
+				groups += fmt.Sprintf(pair, fmt.Sprint("at", hour), switched, exact, seen)
+			}
+			look := run(t, newJob(t, p, must.Have(population.Parse("people.yaml", []byte(groups))), 1))[3]
+			gap := look.Groups[slices.IndexFunc(look.Groups, func(g report.Group) bool { return g.Name == "box-gap" })]
+			failures += int(look.Fails)
+			if gap.Validates > 0 && look.Fails > 0 || gap.Validates == 0 && switched > 43*24 {
+				t.Errorf("with a switch after %d hours%s, %d fail, and the gap has %+v", switched, seen, look.Fails, gap)
+			}
+		}
+	}
+	if failures == 0 {
+		t.Error("no hour fails anybody")
+	}
+}

@@ -104,9 +104,9 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 }
 
 // keeper holds what a cache keeps in each phase.
-type keeper []keyset.Keys
+type keeper []resolver.Kept
 
-func (k keeper) Keeps(phase int) keyset.Keys { return k[phase] }
+func (k keeper) Keeps(phase int) resolver.Kept { return k[phase] }
 
 // keeperOf plays a cache for its own account, which a history lacks.
 func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) {

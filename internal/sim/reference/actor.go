@@ -5,7 +5,6 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
-	"halvard.example/rollcall/keyset"
 )
 
 // actor is one behaviour of one resolver.
@@ -92,7 +91,7 @@ func (s *scheduler) start(roster *population.Roster) error {
 }
 
 // Keeps is asked only of a phase that is over, although the actor may have had no event since.
-func (a *actor) Keeps(phase int) keyset.Keys {
+func (a *actor) Keeps(phase int) resolver.Kept {
 	a.Reach(a.World.Phases[phase].To)
 	return a.Account.Keeps(phase)
 }

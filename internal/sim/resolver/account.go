@@ -13,7 +13,7 @@ type Ending struct {
 	// serving is set if it validates in the phase's last second.
 	serving bool
 	trust   trust
-	keeps   keyset.Keys
+	keeps   Kept
 }
 
 // Account turns what happens to one behaviour of a resolver into a record for each phase.
@@ -259,9 +259,9 @@ func (c *Account) endPhase(r *Resolver) {
 		record.OpenAtEnd = !record.FailingAtEnd
 	}
 	record.Trusts = c.knownAnchors(r)
-	record.keeps = record.Trusts & r.supported
+	record.keeps = Kept{record.Trusts & r.supported, r.evidence.unsure.tight>>index&1 != 0}
 	if restored := r.restoredByStart(); restored != 0 && r.tracksKeys() {
-		record.keeps &= restored
+		record.keeps.Keys &= restored
 	}
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if record.serving {

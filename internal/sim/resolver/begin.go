@@ -79,11 +79,8 @@ func (r *Resolver) makeFirstState(born int64) {
 	}
 }
 
-// earliestShipping is the longest before its publication that a key is taken to be in any image.
-const earliestShipping = 365 * input.Day
-
 // weighEarlyKeys is for a state that does not show since when its new keys have been waiting to be published. They
-// have done so since its birth, if it can still have them then. Otherwise a program that may forget such a key has to
+// have done so since its birth, if it can still have them then. Otherwise a program that ever forgets such a key has to
 // learn it like any other (keeps_missing_for).
 func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
 	b, w := r.behaviour, r.World
@@ -97,7 +94,7 @@ func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
 	if u := &r.evidence.unsure; dated && b.Born+keeps > now {
 		r.store.Missing |= early
 		r.store.MissingSince(r.clock.elapsed(b.Born))
-	} else if dated || keeps <= earliestShipping {
+	} else {
 		u.begun, u.opaque = u.begun|early, true
 	}
 }

@@ -28,7 +28,7 @@ steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 5d, sign: [B]}, {i
 		for _, end := range []string{"35d", "400d"} {
 			_, records := verdictsOf(t, fmt.Sprintf(text, end),
 				"groups: [{name: c, count: 1, software: knot-5.6, updates: manual}, "+
-					"{name: g, count: 1, software: unbound, anchors: [A, B], upstream: c, "+clock+"}]")
+					"{name: g, count: 1, software: unbound, born: 0s, anchors: [A, B], upstream: c, "+clock+"}]")
 			if got := records["expiry"][1]; got.Verdict != want {
 				t.Errorf("%s, until %s: %+v", clock, end, got)
 			}

@@ -117,6 +117,8 @@ type unsure struct {
 	until   when
 	sighted keyset.Keys
 	race    race
+	// tight has a bit for each phase that ends with a takeover for which its hold-down is so: see Kept.
+	tight uint64
 	// opaque is set if any of the keys came through a cache of which too little is known.
 	opaque bool
 }

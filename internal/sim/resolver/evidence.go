@@ -327,6 +327,10 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.AcceptedBy(r.latestAcceptance(seenAt), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
+		for keys := r.store.Pending; keys != 0; keys &= keys - 1 {
+			r.particular()
+			r.watchLeeway(keys&-keys, r.clock.timeOf(r.store.HoldDownEndOf(keys&-keys))-r.profile.AddHoldDown)
+		}
 		if r.life.born {
 			r.weighEarlyKeys(r.World.publishedAt(now), now)
 		}

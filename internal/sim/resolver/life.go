@@ -226,6 +226,7 @@ func (r *Resolver) addKeys(keys keyset.Keys) {
 func (r *Resolver) storeKeys(keys keyset.Keys) {
 	r.store.Trust(keys)
 	r.evidence.unsure.settle(keys)
+	r.forgetLeeway(keys)
 	r.upkeep.late.keys &^= keys
 	if u := &r.evidence.unsure; u.race.keys&keys != 0 {
 		u.race = race{}

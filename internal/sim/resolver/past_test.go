@@ -81,8 +81,9 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 			{"another site after an expired reply", frozen, "", "software: unbound"},
 			{"a cache at the other site", frozen, "site: a", "software: bind, upstream: c"},
 			{"a clock that just accepts each new set", "", "", "software: bind, clock_offset: -60m"},
-			{"a forwarder that asks again for a set that had expired", frozen, "site: b", "software: powerdns-5.2, " +
-				"anchors: [A, B], upstream: c, restarts: [{at: 2027-03-13}], clock_offset: 60d" + setSoon},
+			{"a forwarder that asks again for a set that had expired", frozen, "site: b, born: 2027-01-01",
+				"software: powerdns-5.2, " +
+					"anchors: [A, B], upstream: c, restarts: [{at: 2027-03-13}], clock_offset: 60d" + setSoon},
 			{"a look that shows a later probe", "", "", "software: unbound, restarts: [{at: 2027-01-10}], observed_at: " +
 				"2027-01-20, learned: [A, {key: B, pending_since: 2027-01-15}], clock_offset: 400d" + setSoon},
 			{"keys that were seen weeks ago", "", "", "software: bind, learned: [A, B], observed_at: 2027-03-02, " +

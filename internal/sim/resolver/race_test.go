@@ -30,7 +30,7 @@ func TestAHoldDownThatMayEndAfterTheSwitchIsInDoubt(t *testing.T) {
 		"first seen at a start":    {"02-10T00:15", restarts, verdict.Validates},
 		"restarted every hour":     {"02-10T01:00", unbound + ", restarts: [{every: 1h, offset: -41d}]", verdict.Validates},
 		"first sighting observed":  {"02-10T01:05", observed, verdict.Validates},
-		"shipped with the new key": {"02-10T10:00", unbound + ", anchors: [A, B]", verdict.Validates},
+		"shipped with the new key": {"02-10T10:00", unbound + ", anchors: [A, B], born: -1d", verdict.Validates},
 		"clients of such a cache":  {"02-10T10:00", "software: dnsmasq, anchors: [A, B], upstream: c", verdict.Unknown},
 	} {
 		t.Run(name, func(t *testing.T) {

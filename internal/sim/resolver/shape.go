@@ -216,7 +216,7 @@ func (r *Resolver) assumeRecords(s *Shape) {
 	r.store.States, r.blame = next.store.States, next.blame
 	e.open, r.life.image = next.evidence.open, next.life.image
 	e.unsure.begun, e.unsure.ended = next.evidence.unsure.begun, next.evidence.unsure.ended
-	e.unsure.leapt = next.evidence.unsure.leapt
+	e.unsure.leapt, e.unsure.tight = next.evidence.unsure.leapt, next.evidence.unsure.tight
 	f.fallenBack, f.above.Sites = next.forwarding.fallenBack, next.forwarding.above.Sites
 	r.life.frozen = nil
 	if s.readOnly {

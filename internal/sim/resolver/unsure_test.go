@@ -53,6 +53,7 @@ func TestAnObservationDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
 		"knot, born: 1d, observed_at: 5d, learned: [A, B]":         "validates",
 		"knot, born: -115d, observed_at: -5d, learned: [A, B]":     "fails",
 		"knot, observed_at: 5d, learned: [A, B]":                   "unknown",
+		"unbound, observed_at: -90d, learned: [A, B]":              "unknown",
 		"unbound, born: -300d, observed_at: -90d, learned: [A, B]": "validates",
 		"unbound, born: -380d, observed_at: -90d, learned: [A, B]": "fails",
 		"unbound, born: -500d, observed_at: -90d, learned: [A, B]": "unknown",

@@ -37,7 +37,7 @@ type hazard struct {
 	setsBack            keyset.Keys
 	published, takeover int64
 	// leeway is set if the hazard is no fault, but the whole time for which those keys are published before that.
-	// It is how much longer than a hold-down that must be, if the hours of fetches are not to matter.
+	// It is how far from that their hold-down must end, if the hours of fetches are not to matter.
 	leeway int64
 	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
 	stale     bool
@@ -109,9 +109,9 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 	since := w.publishedSince(signers(set), int(w.eraOf[i]))
 	wait := w.slowest + rfc5011.AddHoldDown(last.TTL) + 2*last.TTL
 	pendingUntil := since + wait
-	if since != keyset.Always {
+	if phase := w.phaseOf(set); since != keyset.Always && phase > 0 {
 		setbacks = append(setbacks, hazard{
-			Span: keyset.Span{From: since, To: set.From}, lingers: last.TTL, setsBack: signers(set),
+			Span: keyset.Span{From: since, To: set.From}, lingers: last.TTL, setsBack: signers(set), before: phase - 1,
 			published: since, takeover: set.From + w.fastest, leeway: w.slowest + 2*max(last.TTL, input.Hour),
 		})
 	}
@@ -175,18 +175,36 @@ type untimedDoubt struct {
 	holder  Keeper
 	signers keyset.Keys
 	before  int
+	// ifTight is set if it does nothing unless that holder's hold-down is Tight.
+	ifTight bool
 }
 
-// A Keeper gives the keys that a behaviour is sure to trust as a phase ends, and again after a restart.
+func (d *untimedDoubt) applies() bool {
+	if d.signers == 0 && !d.ifTight {
+		return true
+	}
+	kept := d.holder.Keeps(d.before)
+	return kept.Keys&d.signers == 0 && (kept.Tight || !d.ifTight)
+}
+
+// Kept is what a behaviour has as a phase ends.
+type Kept struct {
+	// Keys are those that it is sure to trust, also after a restart.
+	Keys keyset.Keys
+	// Tight is set if the hold-down of a key that then takes over ends within the leeway.
+	Tight bool
+}
+
+// A Keeper gives that for each phase.
 type Keeper interface {
-	Keeps(phase int) keyset.Keys
+	Keeps(phase int) Kept
 }
 
 // KeeperOf returns that of a cache which is not opaque.
 type KeeperOf func(population.Met) (Keeper, error)
 
 // Keeps implements Keeper, for the phases that have ended.
-func (c *Account) Keeps(phase int) keyset.Keys { return c.Records[phase].keeps }
+func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 
 // expectHazards lists the doubts of the behaviour that comes next.
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
@@ -361,7 +379,7 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 			if !h.bearsOn(f) || f.cache && !way.checked {
 				continue
 			}
-			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before}
+			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before, h.leeway != 0}
 			if h.setsBack != 0 { // Without the signer it can verify no set, so the hold-down never ends.
 				doubt.Span = keyset.Span{From: h.takeover, To: keyset.Never}
 			}
@@ -391,25 +409,36 @@ func (h *hazard) bearsOn(f fetcher) bool {
 		case h.setsBack == 0:
 			return true
 		case !tracksKeys(stage) || span.To <= h.published:
-		case h.leeway == 0:
-			return f.Profile.UnverifiedResetsTimers
 		default:
-			spare := h.To - f.firstRun(max(h.published, span.From)) - f.Profile.HoldDown(h.lingers)
-			return 0 <= spare && spare < h.leeway
+			return h.leeway != 0 || f.Profile.UnverifiedResetsTimers
 		}
 	}
 	return false
 }
 
-// firstRun returns the first second from a given one in which it runs.
-func (f fetcher) firstRun(from int64) int64 {
-	from = max(from, f.Born)
-	for _, outage := range f.Outages {
-		if outage.Contains(from) {
-			return outage.To
+// watchLeeway notes the takeovers for which a hold-down of some keys is tight, given when that began.
+// Whatever made it begin late, the resolver's own sighting shows it.
+func (r *Resolver) watchLeeway(keys keyset.Keys, began int64) {
+	if keys == 0 {
+		return
+	}
+	for i := range r.World.hazards {
+		if h := &r.World.hazards[i]; h.leeway != 0 && h.setsBack&keys != 0 {
+			latest := h.To - r.profile.HoldDown(h.lingers)
+			if r.reached(began, latest-h.leeway+1) && !r.reached(began, latest+h.leeway) {
+				r.evidence.unsure.tight |= 1 << h.before
+			}
 		}
 	}
-	return from
+}
+
+// forgetLeeway is for keys that it has been given, and for which it therefore needs no hold-down.
+func (r *Resolver) forgetLeeway(keys keyset.Keys) {
+	for i := range r.World.hazards {
+		if h := &r.World.hazards[i]; h.leeway != 0 && h.setsBack&keys != 0 {
+			r.evidence.unsure.tight &^= 1 << h.before
+		}
+	}
 }
 
 // stages yields what its mends make of it, each with its time.
@@ -461,7 +490,7 @@ func (c *Account) untimedAt(now int64) (causes verdict.CauseSet, until int64) {
 		switch {
 		case now < d.From:
 			until = min(until, d.From)
-		case now < d.To && (d.signers == 0 || d.holder.Keeps(d.before)&d.signers == 0):
+		case now < d.To && d.applies():
 			causes, until = causes|d.causes, min(until, d.To)
 		}
 	}

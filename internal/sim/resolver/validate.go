@@ -132,6 +132,7 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 		r.Consulted.Postponed = r.store.Observe(set, timely, r.clock.elapsed(now))
 		r.weighSighting(set, timely, &before.States, now)
 		r.watchRace(&before, now)
+		r.watchLeeway(r.store.Pending&^before.Pending|r.Consulted.Postponed, now)
 		if r.clock.jump < 0 && r.Consulted.Postponed != 0 {
 			// Whether a probe gets any reply with such a clock is open, so it is not taken to shorten a hold-down.
 			r.store.KeepLater(r.Consulted.Postponed, &before)

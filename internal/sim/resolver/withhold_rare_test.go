@@ -14,11 +14,12 @@ func TestRareLivesGetNoBetterVerdictFromLessEvidence(t *testing.T) {
 		return []string{look + "]", fmt.Sprintf("%s, {key: %s, pending_since: 2027-%sZ}]", look, key, since)}
 	}
 	for seed, corrections := range map[uint64][]string{
-		901182:  nil,
-		900768:  pending("01-29, anchors: [A], learned: [A", "B", "01-05T01:43:59"),
-		911695:  pending("01-09, anchors: [A], learned: [A", "B", "01-05T02:48:19"),
-		911891:  pending("03-10, anchors: [A, B], learned: [A, B", "C", "03-04T00:00:01"),
-		7101010: pending("02-22, anchors: [A, B], learned: [B", "C", "02-06T01:32:52"),
+		901182: nil,
+		900768: pending("01-29, anchors: [A], learned: [A", "B", "01-05T01:43:59"),
+		911695: pending("01-09, anchors: [A], learned: [A", "B", "01-05T02:48:19"),
+		911891: pending("03-10, anchors: [A, B], learned: [A, B", "C", "03-04T00:00:01"),
+		7101010: append(pending("02-22, anchors: [A, B], learned: [B", "C", "02-06T01:32:52"),
+			"name: g3,", "name: g3, born: 2026-12-01,"), // It is then sure of the key that it was shipped.
 		8202075: {"03-22, anchors: [A, B, C], learned: [B, C]",
 			"03-22, anchors: [A, B, C], learned: [B, {key: C, pending_since: 2027-03-21T23:39:15Z}]"},
 		902910: append(pending("02-18, anchors: [A], learned: [A, B", "C", "02-10T01:37:00"),

@@ -113,6 +113,8 @@ func withholdLives(t *testing.T, seed uint64, failures, cleared *int, correction
 		lives[i] = d.life(i, strides)
 		known += lives[i].group(i, lives[i].whole())
 	}
+	correct := strings.NewReplacer(corrections...).Replace
+	known = correct(known)
 	ids, truth := verdictsOf(t, planText, known)
 	withheld := "groups:\n"
 	for i, l := range lives {
@@ -121,7 +123,7 @@ func withholdLives(t *testing.T, seed uint64, failures, cleared *int, correction
 		}
 		withheld += l.group(i, d.lessOf(l, i, strides, trusts))
 	}
-	withheld = strings.NewReplacer(corrections...).Replace(withheld)
+	withheld = correct(withheld)
 
 	_, got := verdictsOf(t, planText, withheld)
 	for step, records := range truth {
