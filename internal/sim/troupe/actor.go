@@ -24,6 +24,9 @@ type actor struct {
 	reach, plays int32
 	// stumbles counts the latest times in a row that a runner could not go on for it.
 	stumbles int32
+	// middleAt is the finalAt of the middle, if it has one.
+	middleAt  int32
+	hasMiddle bool
 }
 
 // A part is the actors of one thread.
@@ -44,9 +47,14 @@ type part struct {
 	nowhere int32
 	// silent is set if its actors are.
 	silent bool
-	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
+	// No 64 horizons are before their soonest. summoned holds the actors that must be played again.
 	soonest  []int32
 	summoned places
+	// due holds the next to have a turn, and wanted is room for their runners.
+	due    []cued
+	wanted []*fastforward.Runner
+	// looked is the round's work when it last looked for an interruption.
+	looked int
 	// replaced holds those whose logs this round has replaced.
 	replaced places
 	// peers is the number of parts in its tier.

@@ -18,7 +18,7 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 		return 0, false
 	}
 	a, u := &p.actors[place], &p.runners[place]
-	if a.middle != nil && a.middle.Stands() && p.isFinal(a.middle) {
+	if a.hasMiddle && p.isPast(a.middleAt) {
 		u.base = *a.middle
 		a.dropMiddle()
 	}
@@ -28,11 +28,12 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 	switch {
 	case !u.head.Stands() || u.head.IsMidway():
 		return 0, false
-	case p.isFinal(&u.head):
+	case p.isPast(finalAt(&u.head)):
 		u.base = u.head
 		a.dropMiddle()
-	case a.middle != nil && !a.middle.Stands():
+	case a.middle != nil && !a.hasMiddle:
 		*a.middle = u.head
+		a.hasMiddle, a.middleAt = true, finalAt(&u.head)
 	}
 	return max(u.head.Next(), p.cue.Frontier), true
 }
@@ -54,15 +55,12 @@ func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
 	return from, u.base.Next() >= from
 }
 
-func (p *part) isFinal(u *fastforward.Runner) bool {
-	return int64(u.Last)+u.LongestFetch() < p.cue.Frontier
-}
+// finalAt returns the last second that can still change a runner.
+func finalAt(u *fastforward.Runner) int32 { return u.Last + int32(u.LongestFetch()) }
 
-func (a *actor) dropMiddle() {
-	if a.middle != nil {
-		a.middle.Node = 0
-	}
-}
+func (p *part) isPast(second int32) bool { return int64(second) < p.cue.Frontier }
+
+func (a *actor) dropMiddle() { a.hasMiddle = false }
 
 // afford takes so many of the spare bytes, if there are enough.
 func (p *part) afford(bytes uintptr) bool {

@@ -62,7 +62,7 @@ func (p *part) replaceLog(place int32, horizon int64) {
 	p.versions[place], p.voided = p.round, p.round
 	p.replaced.add(place)
 	if p.told.latest[place] != 0 {
-		p.withdrawLines(int(place), 1)
+		p.withdrawLines([]cued{{place, true}})
 	}
 	p.extendLog(place, horizon)
 }

@@ -1,7 +1,6 @@
 package troupe
 
 import (
-	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -45,12 +44,12 @@ func (all *told) weed(frontier int64) {
 	}
 }
 
-// withdrawLines does so with those of some of 64 actors. It takes one of each in turn, so that the waits for their
-// memory overlap.
-func (p *part) withdrawLines(first int, some uint64) {
-	all, next := &p.told, make([]int32, 0, 64)
-	for ; some != 0; some &= some - 1 {
-		if latest := &all.latest[first+bits.TrailingZeros64(some)]; *latest != 0 {
+// withdrawLines does so with those of the actors whose logs begin again. It takes one of each in turn, so that the
+// waits for their memory overlap.
+func (p *part) withdrawLines(actors []cued) {
+	all, next := &p.told, make([]int32, 0, fetchedAtOnce+64)
+	for _, c := range actors {
+		if latest := &all.latest[c.place]; c.again && *latest != 0 {
 			next, *latest = append(next, *latest), 0
 		}
 	}

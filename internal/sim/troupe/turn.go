@@ -13,54 +13,100 @@ import (
 
 // giveTurns does so in the order of the actors' places.
 func (p *part) giveTurns() error {
-	const lookEvery = 1 << 14 // in work
-	looked := 0
+	p.due, p.looked = p.due[:0], 0
 	for word, summoned := range p.summoned {
-		if summoned == 0 && int64(p.soonest[word]) >= p.ahead {
-			continue
+		due := summoned
+		if int64(p.soonest[word]) < p.ahead {
+			due = p.findDue(word)
 		}
-		first, due := word*64, summoned
-		horizons := p.horizons[min(first, len(p.actors)):min(first+64, len(p.actors))]
-		for i, horizon := range horizons {
-			due |= uint64(int64(horizon)-p.ahead) >> 63 << i
-		}
-		p.withdrawLines(first, summoned)
-		p.fetch(first, due)
 		for ; due != 0; due &= due - 1 {
 			i := bits.TrailingZeros64(due)
-			if err := p.turn(int32(first+i), summoned>>i&1 == 1); err != nil {
-				return err
-			}
+			p.due = append(p.due, cued{int32(word*64 + i), summoned>>i&1 == 1})
 		}
-		p.summoned[word], p.soonest[word] = 0, math.MaxInt32
-		for _, horizon := range horizons {
-			p.soonest[word] = min(p.soonest[word], horizon)
-		}
-		if p.found.Work > looked+lookEvery {
-			looked = p.found.Work
-			p.keepToRoom()
-			if err := p.player.Interrupted(); err != nil {
+		p.summoned[word] = 0
+		if len(p.due) >= fetchedAtOnce {
+			if err := p.takeTurns(); err != nil {
 				return err
 			}
 		}
 	}
+	err := p.takeTurns()
 	if p.ahead < p.cue.Ahead || p.runners == nil {
 		p.found.Complete = min(int64(slices.Min(p.soonest)), p.cue.Ahead)
 	}
-	return nil
+	return err
 }
 
-// fetch brings some actors near, so that the waits for their memory overlap.
-func (p *part) fetch(first int, some uint64) {
-	for rest := some; rest != 0 && p.runners != nil; rest &= rest - 1 {
-		place := first + bits.TrailingZeros64(rest)
-		p.fetched += p.actors[place].reach + int32(memory.Touch(&p.runners[place]))
+// A cued actor is about to have a turn. Its log begins again if it was summoned.
+type cued struct {
+	place int32
+	again bool
+}
+
+// fetchedAtOnce is how many actors it takes for the waits for their memory to overlap.
+const fetchedAtOnce = 32
+
+// findDue returns a bit for each of 64 actors that needs a turn, and leaves those out of the soonest.
+func (p *part) findDue(word int) (due uint64) {
+	soonest := int32(math.MaxInt32)
+	for i, horizon := range p.horizons[min(word*64, len(p.actors)):min(word*64+64, len(p.actors))] {
+		if int64(horizon) < p.ahead {
+			horizon = math.MaxInt32
+			due |= 1 << (i & 63)
+		}
+		soonest = min(soonest, horizon)
 	}
-	for ; some != 0; some &= some - 1 {
-		if middle := p.actors[first+bits.TrailingZeros64(some)].middle; middle != nil {
-			p.fetched += int32(memory.Touch(middle))
+	p.soonest[word] = soonest
+	return due | p.summoned[word]
+}
+
+// takeTurns does so for those that are due.
+func (p *part) takeTurns() error {
+	const lookEvery = 1 << 14 // in work
+	p.fetch()
+	p.withdrawLines(p.due)
+	for _, c := range p.due {
+		if c.again || int64(p.horizons[c.place]) < p.ahead { // The ration may have run out meanwhile.
+			if err := p.turn(c.place, c.again); err != nil {
+				return err
+			}
+		}
+		p.soonest[c.place>>6] = min(p.soonest[c.place>>6], p.horizons[c.place])
+	}
+	p.due = p.due[:0]
+	if p.found.Work <= p.looked+lookEvery {
+		return nil
+	}
+	p.looked = p.found.Work
+	p.keepToRoom()
+	return p.player.Interrupted()
+}
+
+// fetch brings near what those turns will read and write: first what all of them do, and then what that calls for.
+func (p *part) fetch() {
+	if p.runners == nil {
+		return
+	}
+	var sum int32
+	for _, c := range p.due {
+		sum += p.horizons[c.place] + int32(p.versions[c.place]) + p.flippedAt[c.place] + p.told.latest[c.place]
+		sum += int32(memory.Touch(&p.actors[c.place]) + memory.Touch(&p.runners[c.place].head))
+	}
+	p.wanted = p.wanted[:0]
+	for _, c := range p.due {
+		a, u := &p.actors[c.place], &p.runners[c.place]
+		settles := a.hasMiddle && p.isPast(a.middleAt)
+		if c.again || settles || p.isPast(finalAt(&u.head)) {
+			p.wanted = append(p.wanted, &u.base)
+		}
+		if settles || a.middle != nil && !a.hasMiddle && !c.again {
+			p.wanted = append(p.wanted, a.middle)
 		}
 	}
+	for _, u := range p.wanted {
+		sum += int32(memory.Touch(u))
+	}
+	p.fetched += sum
 }
 
 func (p *part) turn(place int32, again bool) error {
