@@ -76,7 +76,8 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.grid.MoveLater, "move-later", false,
 		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
-	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]).or("8"), "parallel", "submit `N` rehearsals at once")
+	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]), "parallel",
+		"compute at most `N` rehearsals at once (default: as many as the workers have room for)")
 	flags.BoolVar(&o.screen, "screen", false, "play a variant's overload only while it could be a go")
 	o.out.addFlags(cmd)
 	flags.StringVar(&o.goal.Step, "earliest", "", "search for the earliest date of this `STEP`")

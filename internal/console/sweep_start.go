@@ -106,12 +106,11 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 	if err != nil {
 		return "", err
 	}
-	const inFlight = 8
 	asked := []any{run.Created, run.Past(), run.Population, seeds}
 	for _, v := range variants {
 		asked = append(asked, v.Settings, v.Plan)
 	}
-	runner := &sweep.Runner{Name: "sweep-" + digest(asked)[:8], Of: run.AsOrigin(), Seeds: seeds, InFlight: inFlight}
+	runner := &sweep.Runner{Name: "sweep-" + digest(asked)[:8], Of: run.AsOrigin(), Seeds: seeds}
 	find := func(ctx context.Context, svc service.Service, show func(float64, string)) (any, error) {
 		runner.Service = svc
 		runner.Progress = func(done, asked int) {

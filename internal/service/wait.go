@@ -33,6 +33,8 @@ type Wait struct {
 	Patience time.Duration
 	// Show, unless nil, is told of the progress several times a second.
 	Show func(Progress)
+	// Begun ends the wait as soon as a coordinator has taken the run up.
+	Begun bool
 }
 
 // Await waits until the run has reached its target and every saved step has its report.
@@ -43,7 +45,7 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 	}
 	last, furthest := Progress{Run: run}, 0.0
 	advanced, looked := time.Now(), time.Now()
-	for last.Run.Computing() {
+	for last.Run.Computing() && (!wait.Begun || last.Run.Coordinator == "") {
 		next, err := s.Watch(ctx, run.Name, last.Run.Version)
 		if err == nil && next.Run.Replaces(run) {
 			err = replaced(run)

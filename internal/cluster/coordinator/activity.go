@@ -29,9 +29,13 @@ func (c *Coordinator) Activities() (activities []Activity) {
 		if led := c.leading[charge.Name]; led != nil {
 			a.Headway, a.Crew = led.headway(), c.crew(fmt.Sprint(led.inputs), true)
 			for _, round := range c.rounds {
-				if round.order.Inputs == led.inputs && round.order.Task != nil {
+				switch {
+				case round.order.Inputs != led.inputs:
+				case round.order.Task != nil:
 					a.Round = round.order.Task.String()
-				} else if round.order.Inputs == led.inputs && round.order.Play != nil && !dismisses(round.order.Play) {
+				case round.order.Whole != nil:
+					a.Round = "whole run"
+				case round.order.Play != nil && !dismisses(round.order.Play):
 					a.Round = "overload"
 				}
 			}

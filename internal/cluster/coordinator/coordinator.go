@@ -143,6 +143,9 @@ func (c *Coordinator) tick(tick int, counts bool) {
 		}
 	})
 	if counts {
-		c.changeMachine(func() { c.machine.Tick(c.pool.Threads(false)) })
+		c.changeMachine(func() {
+			c.machine.SetStaff(c.staff())
+			c.machine.Tick(c.pool.Threads(false))
+		})
 	}
 }

@@ -33,7 +33,10 @@ type ledRun struct {
 	// displaced ends its rounds, but not a play, whose troupes would have to begin again.
 	displaced context.Context
 	displace  context.CancelFunc
-	alone     solitude
+	// recalled ends its time on one worker.
+	recalled context.Context
+	recall   context.CancelFunc
+	alone    solitude
 	// progress holds the bits of a float64. It is written by the one computation of the run.
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
@@ -45,6 +48,7 @@ type ledRun struct {
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {
 	led := &ledRun{inputs: inputs, abandon: abandon}
 	led.displaced, led.displace = context.WithCancel(context.Background())
+	led.recalled, led.recall = context.WithCancel(context.Background())
 	return led
 }
 
@@ -155,6 +159,11 @@ func (c *Coordinator) changeMachine(event func()) {
 	}
 	for _, run := range actions.Compute {
 		c.startComputing(ctx, run)
+	}
+	for _, name := range actions.Recall {
+		if led := c.leading[name]; led != nil {
+			led.recall()
+		}
 	}
 	for _, claim := range actions.Claim {
 		c.log.Info("claiming a run", "run", claim.Run, "epoch", claim.After+1)

@@ -85,6 +85,7 @@ func (c *Coordinator) join(m *member, status *link.Status) {
 	m.id, m.status = c.pool.Join(usableThreads(status), m.peer, status.Held), *status
 	c.members[m.id] = m
 	c.hear(m)
+	c.machine.SetStaff(c.staff())
 	hello := c.heartbeat(m)
 	hello.Hello = &c.node
 	m.link.Send(hello)

@@ -107,6 +107,13 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Compu
 func (c *Coordinator) rehearse(
 	ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, led *ledRun,
 ) (_ []journal.Seal, err error) {
+	phases, shares, err := c.whole(ctx, run, len(seals), led)
+	if err == nil {
+		return c.keepAll(job, seals, phases, shares)
+	} else if !errors.Is(err, errSpread) {
+		c.leaveOff(ctx, run.Inputs, engine.Checkpoint{}, err)
+		return nil, err
+	}
 	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
 	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
 	if run.KeepsRecords() && run.Name != "" {
@@ -117,7 +124,7 @@ func (c *Coordinator) rehearse(
 			interims.endPause(0)
 		}
 	}
-	phases, shares, err := c.drive(ctx, run, rehearsal, led)
+	phases, shares, err = c.drive(ctx, run, rehearsal, led)
 	if err != nil {
 		return nil, err
 	}
@@ -154,25 +161,30 @@ func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, solve
 	}
 }
 
-// drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
-func (c *Coordinator) drive(
-	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
-) ([]report.Phase, []engine.Shares, error) {
-	order := link.Order{
+// orderFor returns what all of a run's orders have in common.
+func (c *Coordinator) orderFor(ctx context.Context, run lead.Computation) link.Order {
+	return link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
 		Keep: run.KeepsRecords(), Operator: run.CreatedBy,
 		Claim: journal.Claim{Run: run.Name, Coordinator: c.config.Name, After: run.Epoch},
 	}
+}
+
+// drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
+func (c *Coordinator) drive(
+	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
+) ([]report.Phase, []engine.Shares, error) {
+	order := c.orderFor(ctx, run)
 	var spreading sync.WaitGroup
 	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.
-	meter := meter{tell: led.advance}
+	meter := link.Meter{Tell: led.advance}
 	rounds, stop := led.untilDisplaced(ctx)
 	defer stop()
-	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.advance
+	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.Advance
 	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) {
 		led.alone.end()
 		defer led.alone.begin()
-		result, err := c.round(rounds, run.Name, order, task, meter.round)
+		result, err := c.round(rounds, run.Name, order, task, meter.Round)
 		order.Blobs = nil
 		return result, err
 	}
@@ -206,11 +218,10 @@ func (c *Coordinator) drive(
 func (c *Coordinator) round(
 	ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64),
 ) (*engine.Result, error) {
-	packed, err := link.NewTask(task)
+	order, err := order.For(task)
 	if err != nil {
 		return nil, err
 	}
-	order.Task, order.Key = packed, journal.Hash(fmt.Append(nil, order.Inputs, journal.Hash(packed.Packed)))[:32]
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -227,7 +238,7 @@ func (c *Coordinator) round(
 	took := time.Since(began)
 	c.log.Log(ctx, roundLevel(order, took), "finished a round", "run", run, "task", task.String(), "took", took,
 		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
-		"task_bytes", len(packed.Packed))
+		"task_bytes", len(order.Task.Packed))
 	return result, err
 }
 

@@ -63,10 +63,13 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	round := &openRound{work: w, done: make(chan dispatch.Done[*link.Answer], 1)}
 	var id dispatch.RoundID
 	c.changePool(func() {
+		if !w.local && w.order.Priority == dispatch.Background {
+			round.order.PerThread = max(w.shards.Len()/c.machine.Width(w.order.Claim.Run), 1)
+		}
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(), Patient: w.order.Play != nil,
-			Seated: c.seated(w),
+			Seated: c.seated(w), PerThread: round.order.PerThread, Whole: w.order.Whole != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

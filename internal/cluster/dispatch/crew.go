@@ -8,8 +8,8 @@ import (
 
 // Each worker that takes part in a rehearsal learns its automaton and plays its shared caches anew. On eight workers
 // that is a tenth to a quarter of all the work. So rehearsals in the background, which come several at a time, do not
-// each go to every worker. Each goes to a crew whose size follows its part of the work in hand, and whoever runs out
-// helps: see help.go.
+// each go to every worker. Each goes to a crew whose size follows its part of all the work in hand, and whoever runs
+// out helps: see help.go.
 //
 // The crews of each operator cover all the workers, and each worker shares its time evenly between the operators.
 
@@ -44,7 +44,7 @@ func (p *Pool[R]) expireJobs() {
 
 // shareOut divides a whole round. Relays get their usual part, and choose their own crews for it.
 func (p *Pool[R]) shareOut(r *round[R], members []*member) {
-	if r.Priority != Background || r.Shards.Len() < sumThreads(members) {
+	if r.PerThread == 0 || r.Shards.Len() < sumThreads(members) {
 		p.divide(r.root, members)
 		return
 	}
@@ -54,22 +54,23 @@ func (p *Pool[R]) shareOut(r *round[R], members []*member) {
 	j := cmp.Or(p.jobs[r.Job], new(job))
 	p.jobs[r.Job], j.operator = j, r.Operator
 	j.shards, j.seen = own.Len(), p.now
-	j.crew = p.crewFor(j, workers)
+	j.crew = p.crewFor(j, workers, jobsPerWorker*own.Len()/r.PerThread)
 	p.dividePart(r.root, own, j.crew)
 	p.dividePart(r.root, Range{own.To, r.Shards.To}, relays)
 }
 
-// crewFor picks the workers on whom the operator's other jobs count least.
+// crewFor picks workers with so many threads: those on whom the operator's other jobs count least.
 // A place in the job's last crew is worth a little more.
-func (p *Pool[R]) crewFor(own *job, workers []*member) []*member {
-	// work is in shards, and booked in shards for each thread.
-	work, booked := own.shards, map[*member]float64{}
+func (p *Pool[R]) crewFor(own *job, workers []*member, wanted int) []*member {
+	booked := map[*member]float64{} // shards for each thread
+	for _, m := range workers {
+		booked[m] = float64(m.wholes*own.shards) / float64(m.threads)
+	}
 	for _, name := range slices.Sorted(maps.Keys(p.jobs)) {
 		other := p.jobs[name]
 		if other == own || other.operator != own.operator {
 			continue
 		}
-		work += other.shards
 		threads := max(sumThreads(other.crew), 1)
 		for _, m := range other.crew {
 			booked[m] += float64(other.shards) / float64(threads)
@@ -82,7 +83,7 @@ func (p *Pool[R]) crewFor(own *job, workers []*member) []*member {
 	slices.SortStableFunc(workers, func(a, b *member) int { return cmp.Compare(booked[a], booked[b]) })
 	taken := 0
 	for i, m := range workers {
-		if taken*work >= jobsPerWorker*threads*own.shards {
+		if taken >= max(wanted, 1) {
 			return workers[:i]
 		}
 		taken += m.threads

@@ -5,8 +5,9 @@ import (
 	"testing"
 )
 
+// startJob starts a round of one of eight jobs on 40 threads.
 func (w *world) startJob(name string) RoundID {
-	return w.pool.Start(Round{Task: name, Job: name, Shards: thousand, Priority: Background})
+	return w.pool.Start(Round{Task: name, Job: name, Shards: thousand, Priority: Background, PerThread: 8 * 1000 / 40})
 }
 
 // takers returns the shards that each member has been given of a round.
@@ -65,24 +66,6 @@ func TestARelayGetsItsUsualPartOfAJob(t *testing.T) {
 	}
 }
 
-func TestAJobHasEveryWorkerOnceTheOthersAreOver(t *testing.T) {
-	for how, end := range map[string]func(w *world, job string){
-		"released": func(w *world, job string) { w.pool.Release(job) },
-		"silent":   func(w *world, _ string) { w.wait(betweenRounds/8 + 1) },
-	} {
-		w := newWorld(t, 40, 1, 1)
-		for _, id := range w.eightJobs() {
-			w.pool.Abandon(id)
-		}
-		for i := range 8 {
-			end(w, fmt.Sprint(i))
-		}
-		if got := len(w.takers(w.startJob("last"))); got != 40 {
-			t.Errorf("%s: it went to %d of 40 workers", how, got)
-		}
-	}
-}
-
 func TestAJobGoesOnWhenItsCrewIsLost(t *testing.T) {
 	w := newWorld(t, 3, 2, 10)
 	relay := w.join(2, 10, true)
@@ -95,13 +78,4 @@ func TestAJobGoesOnWhenItsCrewIsLost(t *testing.T) {
 		t.Errorf("the relay got %d shards, want all", got)
 	}
 	w.await(id, thousand)
-}
-
-func TestAnOperatorsOnlyJobGoesToEveryWorkerBesideAColleaguesMany(t *testing.T) {
-	w := newWorld(t, 40, 1, 1)
-	w.eightJobs()
-	id := w.pool.Start(Round{Task: "own", Job: "own", Operator: "bob", Shards: thousand, Priority: Background})
-	if got := len(w.takers(id)); got != 40 {
-		t.Errorf("it went to %d of 40 workers", got)
-	}
 }

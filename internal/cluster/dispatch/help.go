@@ -18,7 +18,7 @@ type AskBack struct {
 // help asks one busy worker for each idle member, starting with those who have most left. A short round
 // is over before a heartbeat tells how far each has come, so once any has finished, all may be asked.
 func (p *Pool[R]) help(r *round[R]) {
-	if r.Priority == Unattended || r.Poll {
+	if r.Priority == Unattended || r.Poll || r.Whole {
 		return
 	}
 	idle := len(p.idle(r, r.Local))

@@ -128,11 +128,16 @@ func (p *Pool[R]) reassign(r *round[R]) {
 		if len(members) == 0 {
 			return
 		}
-		if pc == r.root {
+		switch {
+		case r.Whole:
+			p.giveWhole(pc, members)
+		case pc == r.root:
 			p.shareOut(r, members)
 			r.started = p.now
-		} else {
+		default:
 			p.divide(pc, members)
+		}
+		if pc != r.root {
 			p.stats.Reassigned++
 		}
 		r.progress = p.now

@@ -127,6 +127,7 @@ type member struct {
 	heard   int                 // tick
 	shunned int                 // until this tick
 	load    [Unattended + 1]int // shards it is working on, by priority
+	wholes  int                 // Whole rounds that it holds
 	gone    bool
 	held    Holdings
 }
@@ -230,7 +231,7 @@ func (p *Pool[R]) Tick() {
 		}
 	}
 	p.repair()
-	for _, r := range slices.Clone(p.rounds) {
+	for _, r := range filter(p.rounds, func(r *round[R]) bool { return !r.Whole }) {
 		p.hurry(r)
 	}
 }

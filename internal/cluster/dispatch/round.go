@@ -38,6 +38,10 @@ type Round struct {
 	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.
 	Local bool
+	// Whole gives all the Shards to one member: see whole.go.
+	Whole bool
+	// PerThread, unless zero, is how many shards one thread is worth to a job in the background: see crew.go.
+	PerThread int
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool
@@ -129,7 +133,7 @@ func (pc *piece[R]) progress() (shards int) {
 	for _, part := range pc.parts {
 		shards += part.progress()
 	}
-	if pc.holder != nil && !pc.holder.relay {
+	if pc.holder != nil && !pc.holder.relay && !pc.round.Whole {
 		return max(shards, pc.begun-pc.holder.threads) // Each thread has one in hand.
 	}
 	return max(shards, pc.begun)
@@ -245,7 +249,7 @@ func (p *Pool[R]) assign(parent *piece[R], s share) {
 	}
 	p.serial++
 	pc.ticket, pc.running = Ticket(p.serial), true
-	s.holder.load[pc.round.Priority] += s.shards.Len()
+	pc.book(1)
 	p.pieces[pc.ticket] = pc
 	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
 }
@@ -262,8 +266,17 @@ func (pc *piece[R]) stop() bool {
 		return false
 	}
 	pc.running = false
-	pc.holder.load[pc.round.Priority] -= pc.shards.Len()
+	pc.book(-1)
 	return true
+}
+
+// book adds a piece to its holder's work, or takes it off.
+func (pc *piece[R]) book(sign int) {
+	if pc.round.Whole {
+		pc.holder.wholes += sign
+	} else {
+		pc.holder.load[pc.round.Priority] += sign * pc.shards.Len()
+	}
 }
 
 func (r *round[R]) finished() bool { return r.root.partsSettled() }

@@ -36,6 +36,8 @@ type Actions struct {
 	// Displace stops those that are to begin again under another priority, but only where that loses nothing:
 	// in a round, whose work the workers keep. Each is still answered by Computed, and may yet be abandoned.
 	Displace []string
+	// Recall has these runs, which were begun Whole, go on spread over the workers.
+	Recall []string
 	// Compute asks for a seal for every phase of each run's plan, and is answered by Computed.
 	Compute []Computation
 	// Claim, Seal, Alarm and Halt are journal writes, each answered by Written.
@@ -49,6 +51,10 @@ type Actions struct {
 type Computation struct {
 	journal.Run
 	Priority dispatch.Priority
+	// Whole gives the run to one worker, as one task.
+	Whole bool
+	// part is that of the workers' room which it takes.
+	part float64
 }
 
 // run is a pending run, or one with an action under way.
@@ -80,7 +86,10 @@ type Machine struct {
 	peerCount   int
 	now         int
 	threads     int
+	staff       Staff
+	room        Room
 	version     uint64
+	stirred     int // tick at which a run last came or was begun
 	touched     int // tick of the last news from the journal
 	peers       []*peer
 	runs        []*run // oldest first
@@ -239,7 +248,7 @@ func (m *Machine) backOff(r *run) {
 func (m *Machine) update(state journal.Run) {
 	r := m.byName[state.Name]
 	if r == nil {
-		r = &run{}
+		r, m.stirred = &run{}, m.now
 		m.byName[state.Name] = r
 		m.runs = append(m.runs, r)
 	} else if state.Version <= r.Version {
@@ -274,6 +283,8 @@ func (m *Machine) decide() {
 		}
 		return over
 	})
+	m.recall(&busy)
+	m.room = busy.room(m.staff)
 }
 
 func (m *Machine) wanted(r *run) bool { return r.Pending() && r.Model == m.model }
@@ -299,7 +310,6 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	if !due || r.writing || m.now < r.notBefore {
 		return
 	}
-	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(&r.Run, priority, m.threads)
 	switch {
 	case r.early != nil && mine && !r.abandoned:
 		m.sealEarly(r)
@@ -312,16 +322,26 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	case mine && r.halt != "":
 		m.beginWrite(r)
 		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
-	case admitted && (mine || m.myTurn(r, able)):
-		if !mine {
-			m.claim(r)
-			r.claiming = true
-		}
-		if r.seals == nil {
-			r.computing, r.displaced = &Computation{r.Run, priority}, false
-			busy.add(r.computing)
-			m.actions.Compute = append(m.actions.Compute, *r.computing)
-		}
+	case mine || m.myTurn(r, able, busy.room(m.staff)):
+		m.admit(r, mine, busy)
+	}
+}
+
+// admit begins a run if there is room for it.
+func (m *Machine) admit(r *run, mine bool, busy *workload) {
+	c := m.plan(&r.Run, m.priority(r), busy)
+	if resumes := r.displaced && r.polled && busy.readmits(); !resumes && !busy.admits(&c) {
+		return
+	}
+	if !mine {
+		m.claim(r)
+		r.claiming = true
+	}
+	if r.seals == nil {
+		m.stirred = m.now
+		r.computing, r.displaced = new(c), false
+		busy.add(r.computing)
+		m.actions.Compute = append(m.actions.Compute, c)
 	}
 }
 

@@ -419,9 +419,9 @@ func TestAmendmentRestartsTheComputation(t *testing.T) {
 }
 
 func TestForegroundDoesNotQueueBehindASweep(t *testing.T) {
-	for threads, atOnce := range map[int]int{manyThreads - 1: 2, manyThreads: 4} {
+	for threads, atOnce := range map[int]int{8: 2, 32: 4} {
 		w := newWorld(t, 1)
-		w.nodes[0].threads = threads
+		w.nodes[0].SetStaff(Staff{Workers: 1, Threads: threads, Memory: 64 << 30})
 		for i := range 100 {
 			w.register(fmt.Sprint("sweep-", i), true)
 		}

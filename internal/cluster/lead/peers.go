@@ -21,6 +21,9 @@ type Standing struct {
 	Version uint64
 	// Awaited names the runs that it has just been asked about.
 	Awaited []string
+	// Workers and Vacant are those of its Staff.
+	Workers, Vacant int
+	Room            Room
 }
 
 type peer struct {
@@ -41,7 +44,10 @@ func (m *Machine) InTouch() bool {
 
 // Standing returns what to tell the peers, several times a second.
 func (m *Machine) Standing() Standing {
-	return Standing{Able: m.able(), Version: m.version, Awaited: m.askedAbout()}
+	return Standing{
+		Able: m.able(), Version: m.version, Awaited: m.askedAbout(),
+		Workers: m.staff.Workers, Vacant: m.staff.Vacant, Room: m.room,
+	}
 }
 
 func (m *Machine) able() bool { return m.threads > 0 && m.InTouch() }
@@ -80,7 +86,7 @@ func (m *Machine) peer(name string) *peer {
 }
 
 // myTurn reports whether this coordinator should claim a run that it does not lead.
-func (m *Machine) myTurn(r *run, able bool) bool {
+func (m *Machine) myTurn(r *run, able bool, room Room) bool {
 	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
 		return false // It has only just started, and the leader may be well.
 	}
@@ -93,8 +99,14 @@ func (m *Machine) myTurn(r *run, able bool) bool {
 			return false
 		case p.Version < r.Version && m.now-r.seen >= outOfTouch:
 			return false // Its replica is not telling it about the run.
+		case p.name == r.Coordinator, p.Able && !able:
+			return true
+		case r.Background && p.Able && p.Room > room:
+			return true
+		case r.Background && p.Room < room && m.now-r.seen >= firstRefusal:
+			return false
 		default:
-			return p.name == r.Coordinator || p.Able && !able || rank(r.Name, p.name) > rank(r.Name, m.name)
+			return rank(r.Name, p.name) > rank(r.Name, m.name)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/journal"
 )
 
 // A client that waits for a run asks about it several times a second. A run about which
@@ -16,13 +17,29 @@ const (
 	passedOn = 10
 )
 
-// Await notes that somebody is waiting for a run.
+// Await notes that somebody is waiting for a run. A sweep asks about only a few of its runs, and waits for them all.
 func (m *Machine) Await(run string) {
-	_, known := m.awaited[run]
-	m.awaited[run], m.asked[run] = m.now, m.now
-	if !known {
+	names, news := []string{run}, false
+	if r := m.byName[run]; r != nil && sweepOf(&r.Run) != "" {
+		names = append(names, sweepOf(&r.Run))
+	}
+	for _, name := range names {
+		news = news || m.awaited[name] == 0
+		m.awaited[name], m.asked[name] = m.now, m.now
+	}
+	if news {
 		m.decide()
 	}
+}
+
+// sweepOf names the last sweep to have asked for a run as one of its variants, if any has.
+func sweepOf(r *journal.Run) string {
+	for _, sweep := range slices.Backward(r.Sweeps) {
+		if _, varies := r.Variants[sweep]; varies {
+			return sweep
+		}
+	}
+	return ""
 }
 
 func (m *Machine) forgetWaiters() {
@@ -33,10 +50,8 @@ func (m *Machine) forgetWaiters() {
 func (m *Machine) askedAbout() []string { return slices.Sorted(maps.Keys(m.asked)) }
 
 func (m *Machine) priority(r *run) dispatch.Priority {
-	_, awaited := m.awaited[r.Name]
-	_, awaitedAsSeed := m.awaited[r.SeedOf] // Whoever waits for a run waits for its other seeds too.
-	switch {
-	case !awaited && !awaitedAsSeed:
+	switch { // Whoever waits for a run waits for its other seeds too.
+	case m.awaited[r.Name] == 0 && m.awaited[r.SeedOf] == 0 && m.awaited[sweepOf(&r.Run)] == 0:
 		return dispatch.Unattended
 	case r.Background:
 		return dispatch.Background

@@ -11,18 +11,15 @@ import (
 // of one priority share its places evenly, so that nobody waits in line behind a colleague.
 const (
 	maxForeground = 8
-	minBackground = 2
-	maxBackground = 32
 	maxUnattended = 2
-	// maxComputing also counts those that were let in under another priority than they have now.
-	maxComputing = maxForeground + maxBackground + maxUnattended
-	// A cluster of manyThreads or more has twice minBackground, so that each can go to fewer workers.
-	manyThreads = 16
-	// backlogPerThread is how many resolvers of background work keep one thread busy.
-	backlogPerThread = 8000
+	// Background runs are admitted by the room that the workers have: see staff.go. Each operator has minBackground
+	// in any case.
+	minBackground = 2
 	// maxSweeps is how many sweeps of one operator are each sure of a place, unless that would be at a
 	// colleague's cost.
 	maxSweeps = 8
+	// maxDriven also counts those that were let in under another priority than they have now.
+	maxDriven = maxForeground + maxSpread + maxUnattended
 )
 
 // A queue holds the runs of one operator and priority, oldest first. The unattended runs are nobody's.
@@ -40,33 +37,55 @@ func queueOf(r *journal.Run, priority dispatch.Priority) queue {
 
 // admitted sums the runs of one queue that this coordinator is computing.
 type admitted struct {
-	runs      int
-	resolvers int64
-	sweeps    []string
+	runs   int
+	booked float64
+	sweeps []string
+	// claimed counts the resolvers of the queue's runs that any coordinator has begun.
+	claimed int64
 }
 
 // workload sums the runs that this coordinator is computing.
 type workload struct {
-	runs int
+	// driven counts those that are not Whole, and spread those of them that are in the background.
+	driven, spread int
+	// booked is the part of the workers' room that background runs take.
+	booked float64
 	// queues has an entry for each queue with a pending run, whoever leads that. Sharers counts them by priority.
 	queues  map[queue]*admitted
 	sharers [dispatch.Unattended + 1]int
 	// urgent is the priority of the most urgent pending run.
 	urgent dispatch.Priority
+	// expected counts the background runs that are pending or about to be.
+	expected int
 }
 
 func (m *Machine) underWay() workload {
 	w := workload{urgent: dispatch.Unattended, queues: map[queue]*admitted{}}
+	announced := 0
 	for _, r := range m.runs {
 		if r.computing != nil {
 			w.add(r.computing)
 		}
-		if m.wanted(r) {
-			priority := m.priority(r)
-			w.urgent = min(w.urgent, priority)
-			w.open(queueOf(&r.Run, priority))
+		if !m.wanted(r) {
+			continue
+		}
+		priority := m.priority(r)
+		w.urgent = min(w.urgent, priority)
+		q := w.open(queueOf(&r.Run, priority))
+		waits := r.Coordinator == "" && r.computing == nil
+		if !waits {
+			q.claimed += r.Resolvers
+		}
+		if priority != dispatch.Background {
+			continue
+		}
+		w.expected++
+		if waits {
+			variant := r.Variants[sweepOf(&r.Run)]
+			announced = max(announced, variant.Variants*variant.Seeds)
 		}
 	}
+	w.expected = max(w.expected, announced)
 	return w
 }
 
@@ -80,11 +99,19 @@ func (w *workload) open(q queue) *admitted {
 
 func (w *workload) add(c *Computation) {
 	own := w.open(queueOf(&c.Run, c.Priority))
-	w.runs++
 	own.runs++
-	own.resolvers += c.Resolvers
+	own.booked += c.part
 	if own.lacksSweepOf(&c.Run) {
 		own.sweeps = append(own.sweeps, c.Sweeps[0])
+	}
+	if !c.Whole {
+		w.driven++
+	}
+	if c.Priority == dispatch.Background {
+		w.booked += c.part
+		if !c.Whole {
+			w.spread++
+		}
 	}
 }
 
@@ -99,23 +126,30 @@ func (w *workload) displaces(was, is dispatch.Priority) bool {
 
 // readmits reports whether a displaced run that is polled goes on at once,
 // before the workers drop what they have begun for it.
-func (w *workload) readmits() bool { return w.runs < maxComputing }
+func (w *workload) readmits() bool { return w.driven < maxDriven }
 
-// admits lets a few background runs share out the workers and fill each other's gaps, and more if they are small.
-func (w *workload) admits(r *journal.Run, priority dispatch.Priority, threads int) bool {
-	own := w.open(queueOf(r, priority))
-	sharers := w.sharers[priority]
-	switch priority {
+func (w *workload) admits(c *Computation) bool {
+	own := w.open(queueOf(&c.Run, c.Priority))
+	sharers := w.sharers[c.Priority]
+	switch c.Priority {
 	case dispatch.Foreground:
 		return own.runs*sharers < maxForeground
 	case dispatch.Background:
-		least := minBackground
-		if threads >= manyThreads {
-			least *= 2
-		}
-		return own.runs < least || sharers == 1 && own.lacksSweepOf(r) && len(own.sweeps) < maxSweeps ||
-			own.runs*sharers < maxBackground && own.resolvers*int64(sharers) < int64(threads)*backlogPerThread
+		return own.runs < minBackground || sharers == 1 && own.lacksSweepOf(&c.Run) && len(own.sweeps) < maxSweeps ||
+			(own.booked+c.part/2)*float64(sharers) < 1
 	default:
 		return own.runs < maxUnattended
 	}
+}
+
+// Width returns how many of the cluster's threads are a run's share. Those in the background share them with the
+// operator's others, by their sizes. A wider run would only repeat on more workers what each must learn about it.
+func (m *Machine) Width(name string) int {
+	r := m.byName[name]
+	if r == nil || r.computing == nil || r.computing.Priority != dispatch.Background {
+		return max(m.threads, 1)
+	}
+	busy := m.underWay()
+	all := max(busy.open(queueOf(&r.Run, dispatch.Background)).claimed, r.Resolvers, 1)
+	return int(max(int64(m.threads)*r.Resolvers/all, 1))
 }

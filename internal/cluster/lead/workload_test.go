@@ -35,13 +35,106 @@ func TestManySweepsGetNoMorePlacesThanAColleaguesOne(t *testing.T) {
 	for i := range 2 * maxSweeps {
 		for operator, sweep := range map[string]string{"alice": fmt.Sprint("sweep-", i), "bob": "only"} {
 			r := journal.Run{CreatedBy: operator, Sweeps: []string{sweep}}
-			r.Resolvers = 1e6
-			if w.admits(&r, dispatch.Background, 4) {
-				w.add(&Computation{Run: r, Priority: dispatch.Background})
+			if c := (&Computation{Run: r, Priority: dispatch.Background, part: 0.25}); w.admits(c) {
+				w.add(c)
 			}
 		}
 	}
 	if bob.runs == 0 || alice.runs != bob.runs {
 		t.Errorf("alice has %d places, and bob %d", alice.runs, bob.runs)
+	}
+}
+
+// employ gives a coordinator some workers, each with so many threads and GiB.
+func (n *node) employ(workers, threads, gibibytes int) {
+	n.threads = workers * threads
+	n.SetStaff(Staff{Workers: workers, Threads: workers * threads, Memory: int64(workers*gibibytes) << 30})
+}
+
+// sweep registers the runs of one, and counts those that each coordinator then has whole, and spread.
+func (w *world) sweep(runs int) (whole, spread []int) {
+	w.wait(2)
+	for i := range runs {
+		w.must(journal.Command{Run: fmt.Sprint("run-", i), Register: &journal.Register{
+			Outline: outline("plan"), Target: 1, Background: true, Sweep: "sweep",
+			Variant: journal.Variant{Variants: 1, Seeds: runs},
+		}})
+	}
+	w.wait(12)
+	return w.manners()
+}
+
+func (w *world) manners() (whole, spread []int) {
+	for _, n := range w.nodes {
+		busy := n.underWay()
+		whole, spread = append(whole, len(n.computing)-busy.spread), append(spread, busy.spread)
+	}
+	return whole, spread
+}
+
+func TestRunsAreAdmittedByThreadsAndMemory(t *testing.T) {
+	for name, c := range map[string]struct{ workers, threads, gibibytes, runs, whole, spread int }{
+		"two for each worker":       {16, 8, 24, 100, 32, 0},
+		"memory for one each":       {200, 1, 3, 300, 200, 0},
+		"too large for one worker":  {16, 8, 1, 100, 0, 5},
+		"fewer runs than workers":   {16, 8, 24, 8, 0, 8},
+		"more than one can merge":   {200, 8, 24, 100, 0, maxSpread},
+		"too large for the cluster": {2, 8, 1, 100, 0, minBackground},
+	} {
+		w := newWorld(t, 1)
+		w.nodes[0].employ(c.workers, c.threads, c.gibibytes)
+		if whole, spread := w.sweep(c.runs); whole[0] != c.whole || spread[0] != c.spread {
+			t.Errorf("%s: %d runs are whole, and %d spread", name, whole[0], spread[0])
+		}
+	}
+}
+
+func TestRunsGoWhereTheWorkersAre(t *testing.T) {
+	w := newWorld(t, 2)
+	w.nodes[0].employ(28, 8, 24)
+	w.nodes[1].employ(4, 8, 24)
+	if whole, _ := w.sweep(32); whole[0] != 28 || whole[1] != 4 {
+		t.Errorf("the coordinators have %v runs", whole)
+	}
+}
+
+func TestWholeRunsAreRecalledOnceWorkersAreToSpare(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	n.employ(100, 1, 3)
+	w.sweep(100)
+	for _, c := range [][2]int{{100/spareOneIn - 1, 0}, {100/spareOneIn + 1, maxSpread}} {
+		n.staff.Vacant = c[0]
+		w.wait(1)
+		if _, spread := w.manners(); spread[0] != c[1] {
+			t.Errorf("with %d workers vacant, %d runs are spread", c[0], spread[0])
+		}
+	}
+}
+
+func TestAskingAboutOneRunOfASweepKeepsAllAwaited(t *testing.T) {
+	w := newWorld(t, 2)
+	w.takes = 10 * attention
+	for i := 1; i < 20; i++ {
+		w.abandoned[fmt.Sprint("run-", i)] = true
+	}
+	w.nodes[0].OnlyAwaited, w.nodes[1].OnlyAwaited = true, true
+	w.nodes[0].employ(10, 8, 24)
+	w.nodes[1].employ(10, 8, 24)
+	w.sweep(20)
+	w.finish("run-19", w.takes, 1)
+}
+
+func TestBackgroundRunsShareTheThreadsOfTheirOperator(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	n.employ(16, 8, 24)
+	w.submit("colleague's", "bob", "other")
+	w.submit("own", "", "")
+	w.sweep(8)
+	for run, want := range map[string]int{"run-0": 16, "colleague's": 128, "own": 128} {
+		if got := n.Width(run); got != want {
+			t.Errorf("%s has %d threads, want %d", run, got, want)
+		}
 	}
 }

@@ -15,7 +15,9 @@ type Answer struct {
 	// Results are encoded, and for disjoint ranges.
 	Results [][]byte
 	Blocks  map[int][]byte
-	Seats   []Seat
+	// Rehearsed is that of a Whole.
+	Rehearsed Rehearsed
+	Seats     []Seat
 	// Told holds the seats' answers to a cue. Each is an encoded troupe.Answer, for one seat or several.
 	Told [][]byte
 }
@@ -36,22 +38,29 @@ func (a *Answer) Join(others ...*Answer) *Answer {
 		all.Seats = append(all.Seats, part.Seats...)
 		all.Told = append(all.Told, part.Told...)
 		maps.Copy(all.Blocks, part.Blocks)
+		if part.Rehearsed.Phases != nil {
+			all.Rehearsed = part.Rehearsed
+		}
 	}
 	return all
 }
 
 // Conflicts reports whether an answer for the same shards differs.
 func (a *Answer) Conflicts(other *Answer) bool {
+	if a.Rehearsed.conflicts(other.Rehearsed) {
+		return true
+	}
 	if slices.EqualFunc(a.Results, other.Results, bytes.Equal) {
 		return !maps.EqualFunc(a.Blocks, other.Blocks, bytes.Equal)
 	}
-	ours, err := a.result()
-	theirs, otherErr := other.result()
+	ours, err := a.Result(context.Background())
+	theirs, otherErr := other.Result(context.Background())
 	return cmp.Or(err, otherErr) != nil || ours.Conflicts(theirs)
 }
 
-func (a *Answer) result() (*engine.Result, error) {
-	sum := NewSum(context.Background())
+// Result decodes and merges the Results.
+func (a *Answer) Result(ctx context.Context) (*engine.Result, error) {
+	sum := NewSum(ctx)
 	sum.Add(a)
 	return sum.Result()
 }

@@ -37,8 +37,9 @@ type Progress struct {
 	relayed  bool
 }
 
-func newAttempt(shards dispatch.Range, cancel context.CancelFunc) *Attempt {
-	a := &Attempt{cancel: cancel}
+// NewAttempt begins one, which lasts until End.
+func NewAttempt(shards dispatch.Range) *Attempt {
+	a := new(Attempt)
 	a.progress.Store(&Progress{started: time.Now(), shards: shards, attempts: 1})
 	return a
 }
@@ -67,7 +68,8 @@ func (a *Attempt) Follow(earlier *Progress) bool {
 	return true
 }
 
-func (a *Attempt) end() {
+// End says that the attempt no longer waits for its range.
+func (a *Attempt) End() {
 	p := a.Progress()
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -123,12 +123,13 @@ func (s *session) recall(assign *Assign) {
 // start sends a finished answer even if it has been cancelled, so that it can be compared with the winner's.
 func (s *session) start(ctx context.Context, assign *Assign) {
 	ctx, cancel := context.WithCancel(ctx)
-	at := newAttempt(assign.Shards, cancel)
+	at := NewAttempt(assign.Shards)
+	at.cancel = cancel
 	s.mu.Lock()
 	s.attempts[assign.Ticket] = at
 	s.mu.Unlock()
 	go func() {
-		defer at.end()
+		defer at.End()
 		defer s.end(assign.Ticket)
 		reply := &Reply{Ticket: assign.Ticket}
 		switch answer, err := s.Do(ctx, assign, at); {

@@ -71,6 +71,9 @@ type Node struct {
 	Model    string `json:"model"`
 	Protocol int    `json:"protocol"`
 	Threads  int    `json:"threads"`
+	// Memory is a worker's budget in bytes. It is Crowded if it takes turns with others on its machine.
+	Memory  int64 `json:"memory,omitempty"`
+	Crowded bool  `json:"crowded,omitempty"`
 	// Instance is drawn at each start of a worker. Clones of one image are alike in all the fields above.
 	Instance string `json:"instance,omitempty"`
 	// Coordinator and Up are filled in by the coordinator that looks after a worker.
@@ -95,6 +98,8 @@ type Order struct {
 	Priority dispatch.Priority
 	// Operator is whom the work is for.
 	Operator string
+	// PerThread is that of a dispatch.Round.
+	PerThread int
 	// Claim, unless it names no run, is the one under which the order is given.
 	Claim journal.Claim
 	// Keep asks for the verdict blocks to be stored.
@@ -110,7 +115,15 @@ type Order struct {
 	// Discard asks for whatever is kept of some phases to be removed.
 	Discard []engine.Key
 	Rebuild *Rebuild
+	Whole   *Whole
 	Play    *Play
+}
+
+// For returns the order for one of its rehearsal's tasks.
+func (o Order) For(task *engine.Task) (Order, error) {
+	packed, err := NewTask(task)
+	o.Task, o.Key = packed, journal.Hash(fmt.Append(nil, o.Inputs, journal.Hash(packed.Packed)))[:32]
+	return o, err
 }
 
 // Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.

@@ -218,6 +218,9 @@ func (cs *computations) holdings() dispatch.Holdings {
 		if c.Key != "" {
 			held[c.Key] = append(held[c.Key], c.progress.Shards())
 		}
+		if c.Whole != nil {
+			held[link.WholeKey(c.Inputs)] = []dispatch.Range{link.Percent}
+		}
 	}
 	return held
 }

@@ -28,6 +28,9 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 	for _, blob := range assign.Blobs {
 		w.inputs.add(blob)
 	}
+	if assign.Whole != nil {
+		return w.rehearse(ctx, assign, attempt)
+	}
 	if assign.Play != nil {
 		return w.direct(ctx, assign, attempt)
 	}

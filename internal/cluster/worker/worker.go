@@ -89,7 +89,8 @@ func New(config Config) (*Worker, error) {
 	w := &Worker{
 		node: link.Node{
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
-			Threads:  cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+			Memory:  memory.Budget(), Crowded: config.Turns != nil,
 			Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
 		},
 		turns: config.Turns, resting: config.Resting,

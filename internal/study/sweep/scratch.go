@@ -58,7 +58,7 @@ func (s *Scratch) Rehearse(
 	return complete(ctx, s.Service, service.RehearseRequest{
 		Run: fmt.Sprint(s.Name, "-", s.rehearsals.Add(1), suffix), Sweep: s.Name, Background: true,
 		Plan: document, Population: m.Encode(), Seed: seed, Effort: how.Effort,
-	})
+	}, untilComplete)
 }
 
 // Rehearsals counts those begun so far.
@@ -84,10 +84,12 @@ func (s *Scratch) Discard(ctx context.Context) error {
 }
 
 // complete registers a run, and returns its report once that is whole.
-func complete(ctx context.Context, svc service.Service, request service.RehearseRequest) (report.Report, error) {
+func complete(
+	ctx context.Context, svc service.Service, request service.RehearseRequest, wait wait,
+) (report.Report, error) {
 	run, err := svc.Rehearse(ctx, request)
 	if err == nil {
-		_, err = service.Await(ctx, svc, run, service.Wait{})
+		err = wait(ctx, svc, run)
 	}
 	if err != nil {
 		return report.Report{}, err

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -36,7 +35,7 @@ type Runner struct {
 	Of journal.Origin
 	// Effort is that of Run.
 	Effort journal.Effort
-	// InFlight is how many rehearsals are submitted at once.
+	// InFlight, unless zero, bounds the rehearsals that go on at once.
 	InFlight int
 	// Phase is the phase whose figures are summed up. Empty means the worst one for each figure.
 	Phase string
@@ -122,7 +121,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 			return nil, err
 		}
 	}
-	err := parallel.Limited(ctx, len(variants)*len(r.Seeds), r.InFlight, func(ctx context.Context, n int) (err error) {
+	err := inLine(ctx, len(variants)*len(r.Seeds), r.InFlight, func(ctx context.Context, n int, wait wait) (err error) {
 		i, j := n/len(r.Seeds), n%len(r.Seeds)
 		v := variants[i]
 		request := service.RehearseRequest{
@@ -132,7 +131,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds),
 			},
 		}
-		outcomes[i].Runs[j], err = r.rehearse(ctx, v, request)
+		outcomes[i].Runs[j], err = r.rehearse(ctx, v, request, wait)
 		r.count()
 		return err
 	})
@@ -147,7 +146,8 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 
 // Keep rehearses a variant that Run has seen with the first seed, under a name of the operator's choosing.
 func (r *Runner) Keep(ctx context.Context, v *Variant, name string) error {
-	_, err := r.rehearse(ctx, v, service.RehearseRequest{Run: name, Seed: r.Seeds[0], Note: describe(v.Settings)})
+	request := service.RehearseRequest{Run: name, Seed: r.Seeds[0], Note: describe(v.Settings)}
+	_, err := r.rehearse(ctx, v, request, untilComplete)
 	return err
 }
 
@@ -178,14 +178,16 @@ func (r *Runner) nameOf(v *Variant, seed uint64, effort journal.Effort) string {
 }
 
 // rehearse gives a request the variant's inputs.
-func (r *Runner) rehearse(ctx context.Context, v *Variant, request service.RehearseRequest) (_ Rehearsal, err error) {
+func (r *Runner) rehearse(
+	ctx context.Context, v *Variant, request service.RehearseRequest, wait wait,
+) (_ Rehearsal, err error) {
 	request.Population = r.uploaded[v.Population]
 	request.Plan, err = json.Marshal(v.Plan)
 	if err != nil {
 		return Rehearsal{}, err
 	}
 	result, err := service.Resending(ctx, r.Service, v.Population, func() (report.Report, error) {
-		return complete(ctx, r.Service, request)
+		return complete(ctx, r.Service, request, wait)
 	})
 	return mainFigures(result), err
 }

@@ -1,4 +1,4 @@
-package coordinator
+package link
 
 import (
 	"slices"
@@ -13,13 +13,13 @@ import (
 func TestProgressMovesInEveryStageAndNeverFalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var told []float64
-		m := meter{tell: func(fraction float64) { told = append(told, fraction) }}
+		m := Meter{Tell: func(fraction float64) { told = append(told, fraction) }}
 		for _, stage := range []engine.Stage{engine.Counting, engine.Playing, engine.Judging, engine.Confirming} {
 			before := m.fraction
 			for _, share := range []float64{0, 0.5, 1, 0, 1} { // A further lottery begins again.
 				time.Sleep(dispatch.TickEvery)
-				m.advance(stage, share)
-				m.round(share / 2)
+				m.Advance(stage, share)
+				m.Round(share / 2)
 			}
 			if told[len(told)-1] <= before {
 				t.Errorf("it stands still while %s", stage)

@@ -1,4 +1,4 @@
-package coordinator
+package link
 
 import (
 	"time"
@@ -12,36 +12,36 @@ var partOf = map[engine.Stage]float64{
 	engine.Counting: 0.15, engine.Playing: 0.7, engine.Judging: 0.8, engine.Confirming: 0.9,
 }
 
-// A meter turns the stages of a rehearsal into one fraction from 0 to 1, which never falls.
-type meter struct {
-	// tell is given each new fraction.
-	tell func(float64)
+// A Meter turns the stages of a rehearsal into one fraction from 0 to 1, which never falls.
+type Meter struct {
+	// Tell is given each new fraction.
+	Tell func(float64)
 	// stage began at the fraction from.
 	stage          engine.Stage
 	from, fraction float64
 	told           time.Time
 }
 
-// advance takes the share of a stage that the leader has done.
-func (m *meter) advance(stage engine.Stage, share float64) {
+// Advance takes the share of a stage that the leader has done.
+func (m *Meter) Advance(stage engine.Stage, share float64) {
 	if stage != m.stage {
 		m.stage, m.from = stage, m.fraction
 	}
 	m.raise(share)
 	if time.Since(m.told) >= dispatch.TickEvery {
 		m.told = time.Now()
-		m.tell(m.fraction)
+		m.Tell(m.fraction)
 	}
 }
 
-// round takes the share of a round that is done. Only that of the records is a stage by itself.
-func (m *meter) round(share float64) {
+// Round takes the share of a round that is done. Only that of the records is a stage by itself.
+func (m *Meter) Round(share float64) {
 	if m.stage == engine.Judging {
 		m.raise(share)
 	}
-	m.tell(m.fraction)
+	m.Tell(m.fraction)
 }
 
-func (m *meter) raise(share float64) {
+func (m *Meter) raise(share float64) {
 	m.fraction = max(m.fraction, m.from+(1-m.from)*partOf[m.stage]*share)
 }

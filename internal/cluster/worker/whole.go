@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+// A worker that has a whole run gives itself the orders that a coordinator would, under the same keys. So whoever
+// goes on with the run, here or on many workers, finds its tasks done or under way.
+
+// rehearse carries out a Whole. What fails here is left to the coordinator, which may find other workers for it.
+func (w *Worker) rehearse(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+	var answer link.Answer
+	meter := link.Meter{Tell: func(fraction float64) {
+		attempt.Progress().Report(int(fraction * float64(link.Percent.Len())))
+	}}
+	job := memory.Job{ID: assign.Inputs, Priority: int(assign.Priority)}
+	err := w.memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
+		return parallel.Catch(func() (err error) {
+			answer.Rehearsed, err = w.rehearsed(ctx, assign.Order, &meter)
+			return err
+		})
+	})
+	switch {
+	case err == nil:
+		w.receive(link.Message{Release: &assign.Inputs})
+	case ctx.Err() != nil || errors.Is(err, dispatch.ErrConflict):
+		return nil, err
+	default:
+		w.log.Info("cannot compute a run alone", "run", assign.Claim.Run, "error", err)
+	}
+	return &answer, nil
+}
+
+func (w *Worker) rehearsed(ctx context.Context, order link.Order, meter *link.Meter) (r link.Rehearsed, _ error) {
+	job, err := w.jobs.Get(ctx, order.Inputs)
+	if err != nil {
+		return r, err
+	}
+	rehearsal := &engine.Rehearsal{
+		Job: job, FirstPhase: order.Whole.FirstPhase, Threads: w.node.Threads, Progress: meter.Advance,
+		Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+			return w.roundHere(ctx, order, task)
+		},
+	}
+	phases, shares, err := rehearsal.Run(ctx)
+	if err != nil {
+		return r, err
+	}
+	r.Shares = shares
+	r.Phases, err = json.Marshal(phases)
+	return r, err
+}
+
+// roundHere computes all of a task on this worker.
+func (w *Worker) roundHere(ctx context.Context, order link.Order, task *engine.Task) (*engine.Result, error) {
+	order, err := order.For(task)
+	if err != nil {
+		return nil, err
+	}
+	assign := &link.Assign{Order: order, Shards: dispatch.Range(task.Shards())}
+	attempt := link.NewAttempt(assign.Shards)
+	defer attempt.End()
+	answer, err := w.computations.answer(ctx, assign, attempt, w.compute)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Result(ctx)
+}
