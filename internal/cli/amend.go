@@ -227,8 +227,9 @@ func (a *app) addedBefore(
 
 // isSaved reports whether a population is that of some inputs, which an earlier release may have stored otherwise.
 func isSaved(ctx context.Context, svc service.Service, p *population.Population, inputs journal.Inputs) (bool, error) {
-	if journal.Hash(p.Manifest.Encode()) == inputs.Population {
-		return true, nil
+	saved, err := jobs.Manifest(ctx, svc, inputs.Population)
+	if err != nil || saved.IsLike(p.Manifest) {
+		return err == nil, err
 	}
 	inputs.Model = jobs.Model
 	job, err := records.LoadJob(ctx, svc, inputs)

@@ -52,6 +52,8 @@ type Manifest struct {
 	// BlurredUntil is set if it has had updates in a format that kept no trace of what a row only repeated.
 	// None of their facts is later than that second since 1970.
 	BlurredUntil *int64 `json:"blurred_until,omitempty"`
+	// DerivedUnder is the hash of the rules and the parts of the plan for which its chunks' Derived holds.
+	DerivedUnder store.Hash `json:"derived_under,omitzero"`
 	// Mends alone keeps the order in which it was written, since a later one wins.
 	Mends []Mend `json:"mends,omitempty"`
 }
@@ -90,6 +92,8 @@ type Chunk struct {
 	Relisted bool `json:"relisted,omitempty"`
 	// Earliest bounds the rows' times. It says nothing of derived rows, and is nil in releases up to model 4.
 	Earliest *value.Earliest `json:"earliest,omitempty"`
+	// Derived is Earliest for a chunk whose rows are derived. Only a revision stores it.
+	Derived *value.Earliest `json:"derived,omitempty"`
 }
 
 // Encode returns the manifest's canonical JSON.

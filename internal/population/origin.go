@@ -2,11 +2,9 @@ package population
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
@@ -30,7 +28,11 @@ func (r *Roster) findOrigin() error {
 	if err := cmp.Or(err, r.beginBy(first)); err != nil {
 		return err
 	}
-	first, err = r.firstDerivedDate(r.timeline.FirstDate)
+	dates, err := r.derivedDates()
+	first = r.timeline.FirstDate
+	for _, earliest := range dates {
+		first = min(first, earliest.After(r.start))
+	}
 	if err != nil || first == r.timeline.FirstDate {
 		return err
 	}
@@ -43,36 +45,6 @@ func (r *Roster) beginBy(firstDate int64) (err error) {
 		r.scope = scopeOf(r.timeline)
 	}
 	return err
-}
-
-func isDerived(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }
-
-// derivedDates keeps the last answers of firstDerivedDate, since one write binds its population several times.
-var derivedDates = memo.New[string, int64](64)
-
-// firstDerivedDate lowers a date to the earliest time in the rows that are derived from facts. All timers are drawn
-// from the first date, so it must be the very one that the rows would give if they were written out. Only the rows can
-// tell that: a fact may leave no date in its row, and a row may have a date that no fact gives.
-func (r *Roster) firstDerivedDate(first int64) (int64, error) {
-	inventory := r.manifest.Inventory
-	if !slices.ContainsFunc(inventory, isDerived) {
-		return first, nil
-	}
-	key := fmt.Sprintf("%x %#v %d", r.manifest.Hash(), r.world.Outline(), first)
-	return derivedDates.Get(key, func() (int64, error) {
-		found := slices.Repeat([]int64{first}, len(inventory))
-		err := parallel.Try(len(inventory), func(i int) error {
-			if !isDerived(inventory[i]) {
-				return nil
-			}
-			t, err := r.openInventory(i)
-			if err == nil {
-				found[i] = min(first, earliestIn(t.columns).After(r.start))
-			}
-			return err
-		})
-		return slices.Min(found), err
-	})
 }
 
 // mayLackOldKeys reports whether a working resolver may not have learned a key in the year after which that otherwise

@@ -126,6 +126,9 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 		return nil, nil, err
 	}
 	m.Format, v.rows = Format, nil
+	if derivation := v.from.derivation(); v.from.manifest.DerivedUnder == derivation {
+		m.DerivedUnder = derivation
+	}
 	m.Facts, err = v.blobs.Push(ctx, v.from.manifest.Facts, layer, m.Len()-v.generated)
 	if err != nil {
 		return nil, nil, err
@@ -222,7 +225,7 @@ func (v *reviser) check(ctx context.Context, changes []Change) error {
 	if err != nil {
 		return err
 	}
-	if err := v.from.checkNames(next, v.encoder.Upstreams); err != nil {
+	if err := cmp.Or(next.storeDates(), v.from.checkNames(next, v.encoder.Upstreams)); err != nil {
 		return err
 	}
 	if err := v.checkSpellings(ctx, changes); err != nil {

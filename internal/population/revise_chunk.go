@@ -42,6 +42,10 @@ func (v *reviser) reviseChunk(i int) error {
 		return err
 	}
 	c.chunks, c.upstreams = []Chunk{p.revisable()}, value.NewEncoder()
+	const derivedAnew = 4 // If one row in so many has news, it is quicker to derive them all once.
+	if derivedAnew*len(c.news) > p.chunk.Rows {
+		c.chunks[0].Derived = nil
+	}
 	c.moved, c.names = map[string]int{}, map[value.FieldSet][]string{}
 	c.adder.World = v.from.world
 	c.entries, c.changes = make([]store.Entry, 0, len(c.news)), make([]Change, 0, len(c.news))
@@ -98,6 +102,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		entry.Facts = slices.Clone(record.Facts)
 	}
 	c.entries = append(c.entries, entry)
+	chunk.redate(world, known, record)
 	if seen, prolongs := world.Prolongs(known, record); prolongs && len(rows) == 1 {
 		if seen != keyset.Always {
 			c.changes = append(c.changes, Change{ID: entry.ID, Fields: c.namesOf(1 << value.ObservedAt)})
