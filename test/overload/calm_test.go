@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/engine/enginetest"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/report"
@@ -38,15 +39,15 @@ func twoStorms(t *testing.T, resolvers int) *engine.Job {
 type watched struct {
 	rehearsal
 	casts map[load.Lottery][][2]int64
-	saved []engine.Checkpoint
+	shelf *enginetest.Shelf
 }
 
-func watch(t *testing.T, job *engine.Job, from engine.Checkpoint) *watched {
+func watch(t *testing.T, job *engine.Job, from ...enginetest.Item) *watched {
 	t.Helper()
 	w := &watched{rehearsal: rehearsal{Job: job}, casts: map[load.Lottery][][2]int64{}}
+	w.shelf = enginetest.ShelfOf(from)
 	r := engine.Rehearsal{
-		Job: job, From: from, SaveDue: func() bool { return true },
-		Solved: func(c engine.Checkpoint) { w.saved = append(w.saved, c) },
+		Job: job, Shelf: w.shelf, Due: func() bool { return true },
 		Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 			var sent engine.Task
 			if err := sent.UnmarshalBinary(must.Have(task.MarshalBinary())); err != nil {
@@ -81,8 +82,8 @@ func TestAPlayPassesOverCalms(t *testing.T) {
 		t.Run(fmt.Sprint(resolvers), func(t *testing.T) {
 			t.Parallel()
 			job := twoStorms(t, resolvers)
-			usual := watch(t, job, engine.Checkpoint{})
-			whole := watch(t, must.Have(job.WithBudget(engine.PlayAll)), engine.Checkpoint{})
+			usual := watch(t, job)
+			whole := watch(t, must.Have(job.WithBudget(engine.PlayAll)))
 			if got := whole.casts[load.Lottery{}]; !cmp.Equal(got, [][2]int64{{0, 75}}) {
 				t.Errorf("all was to be played, but only the days %v were", got)
 			}
@@ -105,20 +106,17 @@ func TestAPlayPassesOverCalms(t *testing.T) {
 func TestAPlayIsTakenOverInAnyCalm(t *testing.T) {
 	t.Parallel()
 	job := twoStorms(t, 500)
-	first := watch(t, job, engine.Checkpoint{})
+	first := watch(t, job)
 	if len(first.casts[load.Lottery{}]) != 2 {
 		t.Fatalf("the days %v were played", first.casts)
 	}
 	const fromTheEnd, spread = 6, 6
-	for i, saved := range slices.Backward(first.saved) {
-		if len(first.saved)-i > fromTheEnd && i%(len(first.saved)/spread+1) != 0 {
+	saved := first.shelf.History()
+	for i := range slices.Backward(saved) {
+		if len(saved)-i > fromTheEnd && i%(len(saved)/spread+1) != 0 {
 			continue
 		}
-		var sent engine.Checkpoint
-		if err := sent.UnmarshalBinary(must.Have(saved.MarshalBinary())); err != nil {
-			t.Fatal(err)
-		}
-		again := watch(t, job, sent)
+		again := watch(t, job, saved[:i+1]...)
 		if diff := cmp.Diff(first.phases, again.phases); diff != "" {
 			t.Fatalf("from checkpoint %d (-first +taken over):\n%s", i, diff)
 		}

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // Config describes a coordinator. Log and Metrics may be nil, and so may Dial without Peers.
@@ -55,8 +57,8 @@ type Coordinator struct {
 	blobs    *blobs
 	jobs     *jobs.Cache
 	outcomes *outcomes
-	// checkpoints holds those of the rehearsals under way, whoever leads them.
-	checkpoints *memo.Memo[journal.Inputs, []byte]
+	// checkpoints holds the items of all shelves, whoever has led their runs.
+	checkpoints atomic.Pointer[memo.Memo[engine.Key, []byte]]
 	metrics     metrics
 	tasks       sync.WaitGroup // what Run has started
 	turns       sync.Map       // from a turn to a channel that closes when it is over
@@ -90,22 +92,22 @@ func New(config Config) (*Coordinator, error) {
 		node: link.Node{
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
 		},
-		log:         log,
-		blobs:       blobs,
-		jobs:        jobs.NewCache(blobs),
-		outcomes:    outcomes,
-		checkpoints: newCheckpoints(),
-		machine:     lead.New(config.Name, jobs.Model, len(config.Peers)),
-		pool:        dispatch.NewPool[*link.Answer](),
-		members:     map[dispatch.MemberID]*member{},
-		departed:    map[string]sighting{},
-		lastUp:      map[string]sighting{},
-		awaited:     map[string]time.Time{},
-		rounds:      map[dispatch.RoundID]*openRound{},
-		relays:      map[string]context.CancelFunc{},
-		peers:       config.Peers,
-		leading:     map[string]*ledRun{},
+		log:      log,
+		blobs:    blobs,
+		jobs:     jobs.NewCache(blobs),
+		outcomes: outcomes,
+		machine:  lead.New(config.Name, jobs.Model, len(config.Peers)),
+		pool:     dispatch.NewPool[*link.Answer](),
+		members:  map[dispatch.MemberID]*member{},
+		departed: map[string]sighting{},
+		lastUp:   map[string]sighting{},
+		awaited:  map[string]time.Time{},
+		rounds:   map[dispatch.RoundID]*openRound{},
+		relays:   map[string]context.CancelFunc{},
+		peers:    config.Peers,
+		leading:  map[string]*ledRun{},
 	}
+	c.checkpoints.Store(newCheckpoints())
 	c.machine.OnlyAwaited = config.Embedded
 	c.measure(config.Metrics)
 	return c, nil

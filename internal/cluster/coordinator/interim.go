@@ -24,10 +24,27 @@ func newInterval(least time.Duration, factor int) *interval {
 	return &interval{first: least, least: least, factor: factor}
 }
 
-// newPolls times the search for a no-go. It leaves a play of a few seconds alone.
-func newPolls() *interval {
+// polls times the search for a no-go.
+type polls struct {
+	*interval
+	began time.Time
+}
+
+// worthTelling is the least by which a no-go must come sooner, to be worth a round of its own.
+const worthTelling = 4 * time.Second
+
+// newPolls leaves a play of a few seconds alone.
+func newPolls() *polls {
 	const often = 10
-	return &interval{first: 4 * time.Second, least: time.Second, factor: often}
+	return &polls{interval: &interval{first: worthTelling, least: time.Second, factor: often}}
+}
+
+// isDue holds none if the play's budget is about to end it anyway.
+func (p *polls) isDue(spent float64) bool {
+	if p.began.IsZero() {
+		p.began = time.Now()
+	}
+	return float64(time.Since(p.began))*(1-spent) >= float64(worthTelling)*spent && p.isOver()
 }
 
 // newInterims times the rounds that only seal phases sooner, which nobody is in a hurry for.

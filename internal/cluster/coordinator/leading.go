@@ -196,7 +196,7 @@ func (c *Coordinator) seal(ctx context.Context, sealing journal.Sealing) (journa
 
 // distrust forgets the outcomes of a run that an alarm has stopped, or they would stop the next run too.
 func (c *Coordinator) distrust(run journal.Run) {
-	c.checkpoints.Forget(run.Inputs)
+	c.checkpoints.Store(newCheckpoints())
 	for _, phase := range run.Phases {
 		c.outcomes.discard(phase.Key)
 	}

@@ -89,9 +89,6 @@ func (c *Coordinator) join(m *member, status *link.Status) {
 	hello := c.heartbeat(m)
 	hello.Hello = &c.node
 	m.link.Send(hello)
-	if m.peer {
-		c.brief(m)
-	}
 }
 
 func usableThreads(status *link.Status) int {

@@ -15,12 +15,6 @@ func (c *Coordinator) SetPeers(addresses []string) {
 	}
 }
 
-func (c *Coordinator) hasPeers() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.peers) > 0
-}
-
 // relayForPeers keeps one relay going for each peer. The lock is held.
 func (c *Coordinator) relayForPeers() {
 	for address, stop := range c.relays {

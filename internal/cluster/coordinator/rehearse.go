@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -111,14 +110,14 @@ func (c *Coordinator) rehearse(
 	if err == nil {
 		return c.keepAll(job, seals, phases, shares)
 	} else if !errors.Is(err, errSpread) {
-		c.leaveOff(ctx, run.Inputs, engine.Checkpoint{}, err)
+		c.leaveOff(ctx, run.Inputs, err)
 		return nil, err
 	}
-	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
-	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
+	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), Shelf: shelf{c, run.Name}}
+	defer func() { c.leaveOff(ctx, run.Inputs, err) }()
 	if run.KeepsRecords() && run.Name != "" {
 		polls, interims := newPolls(), newInterims()
-		rehearsal.PollDue, rehearsal.InterimDue = polls.isOver, interims.isOver
+		rehearsal.PollDue, rehearsal.InterimDue = polls.isDue, interims.isOver
 		rehearsal.Interim = func(interim engine.Interim) {
 			c.takeInterim(run.Name, led, job, slices.Clone(seals), interim)
 			interims.endPause(0)
@@ -149,15 +148,11 @@ func (c *Coordinator) keepAll(
 }
 
 // leaveOff frees what a rehearsal holds, apart from what its next try can use.
-func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, solved engine.Checkpoint, err error) {
+func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, err error) {
 	cause := context.Cause(ctx)
 	goesOn := errors.Is(cause, errStillNeeded) || cause == nil && errors.Is(err, context.Canceled)
 	if !goesOn {
 		c.release(inputs, true)
-	}
-	unwanted := errors.Is(cause, context.Canceled)
-	if err != nil && solved != (engine.Checkpoint{}) && !unwanted {
-		c.save(inputs, solved)
 	}
 }
 
@@ -175,8 +170,6 @@ func (c *Coordinator) drive(
 	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
 ) ([]report.Phase, []engine.Shares, error) {
 	order := c.orderFor(ctx, run)
-	var spreading sync.WaitGroup
-	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.
 	meter := link.Meter{Tell: led.advance}
 	rounds, stop := led.untilDisplaced(ctx)
 	defer stop()
@@ -195,20 +188,7 @@ func (c *Coordinator) drive(
 		return c.cast(led, rehearsal.Job, order, casting)
 	}
 	const seldom = 30
-	saves, lastSpread := newInterval(time.Second/2, seldom), time.Duration(0)
-	rehearsal.SaveDue = saves.isOver
-	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
-		rehearsal.From = checkpoint
-		spreading.Wait()
-		saves.endPause(lastSpread)
-		if c.hasPeers() {
-			spreading.Go(func() {
-				began := time.Now()
-				c.spread(run.Run, checkpoint)
-				lastSpread = time.Since(began)
-			})
-		}
-	}
+	rehearsal.Due = newInterval(time.Second/2, seldom).isOver
 	led.alone.begin()
 	defer led.alone.end()
 	return rehearsal.Run(ctx)
@@ -252,7 +232,6 @@ func roundLevel(order link.Order, took time.Duration) slog.Level {
 
 // release frees the memory of a rehearsal, here or in the whole cluster.
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
-	c.checkpoints.Forget(inputs)
 	c.changePool(func() { c.pool.Release(fmt.Sprint(inputs)) })
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
 }

@@ -43,10 +43,10 @@ type Message struct {
 	Checkpoint *Checkpoint
 }
 
-// Checkpoint is an encoded engine.Checkpoint, which replaces any earlier one for its inputs.
+// Checkpoint is an item of an engine.Shelf.
 type Checkpoint struct {
-	Inputs journal.Inputs
-	Data   []byte
+	Key  engine.Key
+	Data []byte
 }
 
 // Status opens every link. A peer repeats it as its heartbeat, and a worker when it changes.

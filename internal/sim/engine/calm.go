@@ -47,7 +47,7 @@ func (h *holding) passCalm(ctx context.Context, phase keyset.Span) error {
 		return h.Resting || fetches >= worthRecasting || until == phase.To && fetches >= worthDismissing
 	}
 	shares := h.encode(max(h.Phase, 0)+1, keyset.Never)
-	count := func(look census.Look) (*census.Census, error) { return h.count(ctx, shares, h.lottery, look) }
+	count := func(look census.Look) (*census.Census, error) { return h.count(ctx, shares, h.order.Lottery, look) }
 	c, err := count(census.At(h.Phase, census.Everywhere(keyset.Span{From: now, To: phase.To})))
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, j.addDenials(ctx, c)
+	return c, r.addDenials(ctx, c)
 }
 
 // recountable returns for how many phases the play has had so few tries that another census is worth its time.

@@ -39,15 +39,12 @@ type confirmation struct {
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
 	calmUntil int64
-	// mostEvents is of the dearest lottery so far.
-	mostEvents int64
-	// begun, unless nil, is how far an earlier rehearsal of the job came with the next lottery.
-	begun *held
+	early     map[int]*earlyPlay
 }
 
-func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
-	c := confirmation{Rehearsal: r, solved: solved, phases: phases, calmUntil: keyset.Always}
-	for i := max(slices.Index(solved.shortOfMost(), true)-1, 0); i < len(phases); i++ {
+func (r *Rehearsal) confirm(ctx context.Context, s *solution, phases []report.Phase, early map[int]*earlyPlay) error {
+	c := confirmation{Rehearsal: r, solved: s, phases: phases, calmUntil: keyset.Always, early: early}
+	for i := max(slices.Index(s.shortOfMost(), true)-1, 0); i < len(phases); i++ {
 		if p := &phases[i]; p.Decision == report.Go {
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
@@ -56,53 +53,49 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 		}
 	}
 	c.dropNeedless()
-	if len(c.trials) == 0 {
+	if !c.goesOn() {
 		return nil
 	}
 	r.enter(Confirming)
-	c.stakes, err = r.Job.stakes(ctx, 1+mostReplayed(r.Job.roster.Len()))
-	if solved.Tried != nil {
-		c.resume(solved.Tried)
-	} else if err == nil {
-		err = c.want(ctx, &further{held: solved.held, judged: phases})
+	stakes, err := r.largestStakes(ctx)
+	if err == nil {
+		c.stakes = stakes[:1+mostReplayed(r.Job.roster.Len())]
+		err = c.want(ctx, &further{held: s.held, judged: phases})
 	}
-	for err == nil && len(c.trials) > 0 {
+	for err == nil && c.goesOn() {
 		err = c.holdMore(ctx)
 	}
 	return err
 }
 
+// goesOn reports whether a phase that is wanted has a trial. Earlier ones are only there for how far a lottery goes.
+func (c *confirmation) goesOn() bool {
+	return len(c.trials) > 0 && c.trials[len(c.trials)-1].phase >= c.FirstPhase
+}
+
 // loads is how many kinds the lotteries take in turn: that of the records, the most, and each further candidate's.
 // Those count too, since more load can do less harm: it may scatter resolvers that would else have stayed in step.
-func (c *confirmation) loads() int { return 1 + max(c.solved.Census.Candidates, 1) }
-
-func (c *confirmation) lottery(number int) load.Lottery {
-	kind := number % c.loads()
-	return load.Lottery{Number: number, Most: kind == 1, Candidate: max(kind-1, 0)}
-}
+func (s *solution) loads() int { return 1 + max(s.Census.Candidates, 1) }
 
 // holdMore plays the next lotteries, and takes them in order. So it does not matter how many were played at once.
 func (c *confirmation) holdMore(ctx context.Context) error {
 	last := c.trials[len(c.trials)-1]
 	batch, err := c.playNext(ctx, last)
 	if err == nil && c.goesFirst(last) {
-		c.calmUntil, err = c.firstDrop(ctx, &batch[0])
+		c.calmUntil, err = c.firstDrop(&batch[0])
 	}
 	for i := 0; i < len(batch) && err == nil; i++ {
 		trials := slices.Clone(c.trials)
 		for _, t := range trials {
 			c.take(t, &batch[i])
 		}
-		err = c.poolLuck(ctx, &batch[i])
+		err = c.poolLuck(&batch[i])
 		if err == nil {
 			err = c.want(ctx, &batch[i])
 		}
 		if slices.ContainsFunc(trials, func(t *trial) bool { return t.report.Decision != report.Go }) {
 			break // The others might have ended sooner.
 		}
-	}
-	if err == nil && len(c.trials) > 0 {
-		c.save(nil)
 	}
 	return err
 }
@@ -112,43 +105,13 @@ func (c *confirmation) goesFirst(last *trial) bool {
 	return last.report.Played.Lotteries == 1 && c.solved.Census.Doubtful[last.phase]
 }
 
-func (c *confirmation) mayGo(judged []report.Phase) bool {
-	for i := range judged {
-		if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// shortFrom returns from when a further lottery has to be played, in the past and in each phase.
-func (c *confirmation) shortFrom() []int64 {
-	from := c.solved.mostFrom()
-	for i := range from {
-		from[i] = max(from[i], c.calmUntil)
-		if from[i] >= c.Job.schedule.SpanOf(i-1).To {
-			from[i] = keyset.Never
-		}
-	}
-	return from
-}
-
 // firstDrop returns the second of a lottery's, or else its end.
-func (c *confirmation) firstDrop(ctx context.Context, f *further) (int64, error) {
-	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(f.Shares, f.lottery))
+func (c *confirmation) firstDrop(f *further) (int64, error) {
+	shares, err := load.Decode(c.Job.schedule, f.Shares...)
 	if err != nil {
 		return 0, err
 	}
-	return min(scene.Shares.NextDropAnywhere(keyset.Always), scene.Until, f.Until), nil
-}
-
-func (p *playedPhase) dropped() bool { return p != nil && p.Dropped }
-
-func (p *playedPhase) events() int64 {
-	if p == nil {
-		return 0
-	}
-	return p.Events
+	return min(shares.NextDropAnywhere(keyset.Always), c.Job.schedule.SpanOf(len(f.Shares)-1).To, f.Until), nil
 }
 
 func (c *confirmation) take(t *trial, f *further) {

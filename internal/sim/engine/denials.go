@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
@@ -22,22 +21,29 @@ const denialGap = 5 * input.Minute
 // denialUsers counts users by the paths of their names.
 type denialUsers map[resolver.DenialPath]int64
 
-func (j *Job) denialUsers(ctx context.Context) (denialUsers, error) {
-	parts := make([]denialUsers, j.Shards())
-	err := parallel.Each(ctx, len(parts), func(number int) error {
-		var drawn population.Resolver
-		var paths []resolver.DenialPath
-		parts[number] = denialUsers{}
-		shard, err := j.roster.Shard(number)
+// denialCount is the errand that does so.
+type denialCount struct{}
+
+func (*denialCount) String() string { return "denials" }
+
+func (*denialCount) do(_ context.Context, t *thread, position int) (any, error) {
+	users := denialUsers{}
+	var paths []resolver.DenialPath
+	return users, t.eachShard(position, func(shard *population.Shard) (err error) {
 		for i := 0; err == nil && i < shard.Len(); i++ {
-			shard.Draw(i, &drawn)
-			paths, err = j.root.AppendDenialPaths(paths[:0], &drawn, j.roster.Cache)
+			shard.Draw(i, &t.drawn)
+			paths, err = t.job.root.AppendDenialPaths(paths[:0], &t.drawn, t.job.roster.Cache)
 			for _, path := range paths {
-				parts[number][path] += drawn.Users
+				users[path] += t.drawn.Users
 			}
 		}
 		return err
 	})
+}
+
+func (r *Rehearsal) denialUsers(ctx context.Context) (denialUsers, error) {
+	const positions = 128
+	parts, err := ask[denialUsers](ctx, r, r.Job.overShards(&denialCount{}, positions))
 	all := denialUsers{}
 	for _, part := range parts {
 		for path, users := range part {
@@ -70,15 +76,15 @@ func (d denialUsers) overTCP(s *load.Schedule, site, bytes int, span keyset.Span
 }
 
 // addDenials adds them to what the sites need, and notes where they may not fit.
-func (j *Job) addDenials(ctx context.Context, c *census.Census) error {
-	fits := c.LeastBuffer
+func (r *Rehearsal) addDenials(ctx context.Context, c *census.Census) error {
+	j, fits := r.Job, c.LeastBuffer
 	for i := range j.root.Sites {
 		fits = min(fits, j.root.Sites[i].MaxReply)
 	}
 	if j.root.LargestDenial()+keyset.CookieBytes <= fits {
 		return nil
 	}
-	users, err := j.denialUsers(ctx)
+	users, err := r.denialUsers(ctx)
 	c.Denials = make([]census.Crowding, len(c.Sites))
 	for phase := 0; phase < len(c.Sites) && err == nil; phase++ {
 		if phase > 0 && c.Denials[phase-1].Displaces { // A hold-down may have been missed.

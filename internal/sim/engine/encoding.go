@@ -39,7 +39,11 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
-	return data, nil
+	if t.errand == nil {
+		return appendCounts(data, 0), nil
+	}
+	packed, err := pack(&t.errand)
+	return appendField(data, packed), err
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
@@ -52,7 +56,8 @@ func (t *Task) UnmarshalBinary(data []byte) error {
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
-	if !in.Done() {
+	packed := in.Take(int64(in.Uint()))
+	if !in.Done() || len(packed) > 0 && unpack(packed, &t.errand) != nil {
 		return errDamaged
 	}
 	return nil

@@ -5,8 +5,9 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
 
@@ -15,104 +16,99 @@ type further struct {
 	held
 	lottery load.Lottery
 	judged  []report.Phase
-	// tallies is nil unless any query was dropped.
-	tallies []*judge.Tally
+	// luck holds, for the very largest in turn, how other lots went against its shares. Those of the records may be
+	// mild by chance.
+	luck [][]score
+	// swings is nil until it is needed.
+	swings []swing
 }
 
-// playNext does so with the next few, through the phase of the last trial.
-func (c *confirmation) playNext(ctx context.Context, last *trial) ([]further, error) {
-	first, from := last.report.Played.Lotteries, c.Job.unheld(last.phase+1)
-	if count := c.atOnce(last); count > 1 && c.begun == nil {
-		return c.playAtOnce(ctx, first, count, from)
+// further returns the play of one, through so many phases. None of its queries is dropped before calmUntil.
+// That is worth waiting for only if it spares much, so that most can begin at once.
+func (r *Rehearsal) further(s *solution, number, phases int, calmUntil int64) *Play {
+	j, kind := r.Job, number%s.loads()
+	p := &Play{
+		Lottery: load.Lottery{Number: number, Most: kind == 1, Candidate: max(kind-1, 0)}, ShortFrom: s.mostFrom(),
+		Terms: s.Census.Terms, Hopeless: phases, Cramped: r.Cramped,
 	}
-	if c.begun != nil {
-		from, c.begun = *c.begun, nil
+	if p.Lottery.Most {
+		p.Terms.LeftOpen = s.Census.MostLeftOpen
 	}
-	h := c.holding(c.Rehearsal, first, from)
-	h.between = func(h *holding) error {
-		if c.SaveDue != nil && c.SaveDue() {
-			c.save(new(h.snapshot()))
+	calm := keyset.Span{From: slices.Min(p.ShortFrom), To: calmUntil}
+	if calm.From < calm.To && census.Fetches(j.root.Timeline, calm) >= worthWaiting {
+		for i := range p.ShortFrom {
+			p.ShortFrom[i] = max(p.ShortFrom[i], calmUntil)
+			if p.ShortFrom[i] >= j.schedule.SpanOf(i-1).To {
+				p.ShortFrom[i] = keyset.Never
+			}
 		}
-		return nil
 	}
-	played, err := h.run(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	c.save(&played)
-	one, err := c.judgeFurther(ctx, h, played)
-	return []further{one}, err
+	p.ShortFrom = p.ShortFrom[:1+phases]
+	return p
 }
 
-// atOnce returns how many to play side by side. The play of a small population has work for hardly two threads.
-func (c *confirmation) atOnce(last *trial) int {
-	const small = 1 << 15
-	if c.Job.roster.Len() > small || c.goesFirst(last) {
-		return 1
-	}
-	return min(last.wanted-last.report.Played.Lotteries, c.Threads, c.affordable(c.mostEvents))
-}
+// worthWaiting is in census.Fetches.
+const worthWaiting = worthDismissing / 4
 
-// playAtOnce plays and judges some in this process, from a number on.
-func (c *confirmation) playAtOnce(ctx context.Context, first, count int, from held) ([]further, error) {
+// playNext plays and judges the next few side by side, through the phase of the last trial.
+func (c *confirmation) playNext(ctx context.Context, last *trial) ([]further, error) {
+	first, count := last.report.Played.Lotteries, 1
+	if !c.goesFirst(last) {
+		count = min(last.wanted-first, max(c.abreast(true), len(c.early)))
+	}
+	hopeless := slices.IndexFunc(c.phases[:last.phase+1], func(p report.Phase) bool { return p.Decision != report.Go })
 	batch := make([]further, count)
 	return batch, parallel.Limited(ctx, count, count, func(ctx context.Context, i int) error {
-		here := c.Job.rehearsal(Options{Threads: c.Threads / count})
-		here.Cramped, here.poll = c.Cramped, c.poll
-		h := c.holding(here, first+i, from)
-		played, err := h.run(ctx, from)
-		if err == nil {
-			batch[i], err = c.judgeFurther(ctx, h, played)
+		p := c.further(c.solved, first+i, last.phase+1, c.calmUntil)
+		if hopeless >= 0 {
+			p.Hopeless = hopeless
 		}
-		return err
+		p, err := c.hold(ctx, c.Job.catchUp(ctx, p, c.early[first+i]), nil, nil)
+		if err != nil {
+			return err
+		}
+		batch[i] = further{held: c.Job.outcome(p), lottery: p.Lottery, judged: c.phases}
+		return c.judgeFurther(ctx, &batch[i])
 	})
 }
 
-func (c *confirmation) holding(r *Rehearsal, number int, from held) *holding {
-	shortFrom := c.shortFrom()[:1+len(from.Played)]
-	h := &holding{
-		Rehearsal: r, lottery: c.lottery(number), shortFrom: shortFrom, terms: c.solved.Census.Terms, mayGo: c.mayGo,
-	}
-	if h.lottery.Most {
-		h.terms.LeftOpen = c.solved.Census.MostLeftOpen
-	}
-	return h
-}
-
-func (c *confirmation) judgeFurther(ctx context.Context, h *holding, played held) (f further, _ error) {
-	f = further{held: played, lottery: h.lottery, judged: c.phases}
-	if slices.ContainsFunc(slices.Concat(f.Played, c.solved.Played[:len(f.Played)]), (*playedPhase).dropped) {
-		task := c.Job.provisionalTask(f.Shares, f.lottery)
-		result, err := h.round(ctx, task)
-		if err != nil {
-			return f, err
-		}
-		f.judged, f.tallies = c.Job.reports(task, result), result.tallies
-	}
-	return f, nil
-}
-
-// poolLuck replays the very largest against a lottery's shares too, since those of the records may be mild by chance.
-// A go is taken back if one breaks a limit more than once in a hundred, over all the lotteries that are wanted.
-func (c *confirmation) poolLuck(ctx context.Context, f *further) error {
-	if f.tallies == nil {
+// judgeFurther has all the rounds held that the lottery calls for.
+func (c *confirmation) judgeFurther(ctx context.Context, f *further) error {
+	if !slices.ContainsFunc(slices.Concat(f.Played, c.solved.Played[:len(f.Played)]), (*playedPhase).dropped) {
 		return nil
 	}
-	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(f.Shares, f.lottery))
-	g := gamble{job: c.Job, scene: scene, phases: f.judged, tallies: f.tallies, played: f.Played, replays: otherLots}
-	for i := 0; i < min(len(c.stakes), mostPooled) && err == nil; i++ {
-		var counts []score
-		s := c.stakes[i]
-		counts, err = g.replay(ctx, s, retimings[0], g.atStake(s.users), slices.Repeat([]int{otherLots}, len(g.phases)))
+	task := c.Job.provisionalTask(f.Shares, f.lottery)
+	result, err := c.round(ctx, task)
+	if err != nil {
+		return err
+	}
+	f.judged = c.Job.reports(task, result)
+	g := c.Job.newGamble(f.Played, 0, f.judged, result.tallies)
+	g.Pooled = true
+	f.luck, err = c.wager(ctx, task, g, c.stakes[:min(len(c.stakes), mostPooled)])
+	if err == nil && slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) }) {
+		err = c.findSwings(ctx, f)
+	}
+	return err
+}
+
+// poolLuck takes a go back if one of the very largest breaks a limit more than once in a hundred, over all the
+// lotteries that are wanted.
+func (c *confirmation) poolLuck(f *further) error {
+	for i, scores := range f.luck {
 		for _, t := range c.trials {
-			if err != nil || counts == nil || t.report.Decision != report.Go {
+			k := slices.IndexFunc(scores, func(s score) bool { return s.Phase == t.phase })
+			if k < 0 || t.report.Decision != report.Go {
 				continue
 			}
-			t.unlucky[i] += counts[t.phase].breaks
-			if t.unlucky[i] > max(allHours, (t.wanted-1)*otherLots)/100 && counts[t.phase].first != nil {
-				err = c.Job.blameLuck(t.report, s, counts[t.phase].first)
+			t.unlucky[i] += scores[k].Breaks
+			if t.unlucky[i] <= max(allHours, (t.wanted-1)*otherLots)/100 {
+				continue
+			}
+			if err := c.Job.blameLuck(t.report, c.stakes[i], scores[k].First); err != nil {
+				return err
 			}
 		}
 	}
-	return err
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // harmBelow returns what more a cache and all who depend on it suffer, if the cache has other luck.
-func (g *gamble) harmBelow(ctx context.Context, cache int, t retry, frame *judge.Frame) (*judge.Tally, error) {
+func (g *gambler) harmBelow(ctx context.Context, cache int, t retry, frame *judge.Frame) (*judge.Tally, error) {
 	j := g.job
 	other := &fastforward.Scene{Root: j.root, Shares: g.scene.Shares, Until: g.scene.Until}
 	other.Cache = func(index int) (*population.Resolver, error) {

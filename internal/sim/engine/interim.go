@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/report"
 )
 
@@ -20,41 +20,36 @@ type Interim struct {
 // told is what the interims so far have had, so that no round is held for one without news.
 type told struct {
 	noGo bool
-	// breached is set if that lay in the time already played, so that every later round would find it again.
-	breached bool
 	// falseAlarm is by how many users a poll was over the limits, when the last interim had no no-go after all.
 	falseAlarm int64
 	// sealsFrom is the first phase whose play would give another more final phases.
 	sealsFrom int
 }
 
-// pause comes between two rounds of the records' play.
-func (r *Rehearsal) pause(ctx context.Context, s *solution, h *holding) error {
-	if r.SaveDue != nil && r.SaveDue() {
-		r.Solved(Checkpoint{&solution{Census: s.Census, held: h.snapshot()}})
+// watch follows the records' play. The end of the rehearsal meets any error of an interim again.
+func (r *Rehearsal) watch(ctx context.Context, c *census.Census, p *Play) {
+	now := p.Legs[len(p.Legs)-1].Next
+	if now == nil || now.Play == nil {
+		return
 	}
-	polls := r.PollDue != nil && !r.told.noGo && r.Job.plan.Limits != nil && r.PollDue()
-	seals := r.InterimDue != nil && h.Phase >= r.told.sealsFrom && r.InterimDue()
+	spent := float64(now.Play.Events) / float64(now.Budget)
+	polls := r.PollDue != nil && !r.told.noGo && r.Job.plan.Limits != nil && r.PollDue(spent)
+	seals := r.InterimDue != nil && now.Phase >= r.told.sealsFrom && r.InterimDue()
 	if !polls && !seals {
-		return nil
+		return
 	}
-	soFar := &solution{Census: s.Census, held: held{
-		Shares: h.encode(r.Job.Phases(), h.play.Reached), Until: h.play.Reached, Played: slices.Clone(h.Played),
-	}}
+	soFar := &solution{Census: c, held: r.Job.outcome(p)}
 	task := r.Job.NewTask(soFar.Shares, r.FirstPhase)
-	task.unfinished = r.Job.Phases() - max(h.Phase, 0)
-	if !seals {
-		if alarm, err := r.raisesAlarm(ctx, task); !alarm {
-			return err
-		}
+	task.unfinished = r.Job.Phases() - max(now.Phase, 0)
+	if seals || r.raisesAlarm(ctx, task) {
+		r.giveInterim(ctx, task, soFar, now.Phase)
 	}
-	return r.giveInterim(ctx, task, soFar, h.Phase)
 }
 
 // raisesAlarm reports whether the poll foretells a no-go, and by clearly more than at any false alarm.
-func (r *Rehearsal) raisesAlarm(ctx context.Context, task *Task) (alarm bool, err error) {
+func (r *Rehearsal) raisesAlarm(ctx context.Context, task *Task) (alarm bool) {
 	const clearly = 8
-	phases, err := r.foretell(ctx, task)
+	phases, _ := r.foretell(ctx, task)
 	last := r.told.falseAlarm
 	for _, p := range phases {
 		if p.Decision != report.NoGo {
@@ -64,17 +59,17 @@ func (r *Rehearsal) raisesAlarm(ctx context.Context, task *Task) (alarm bool, er
 			alarm, r.told.falseAlarm = true, max(r.told.falseAlarm, over)
 		}
 	}
-	return alarm, err
+	return alarm
 }
 
 // giveInterim has the task judged of a play that has come to some phase.
-func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution, playing int) error {
+func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution, playing int) {
 	phases, err := r.judge(ctx, task)
 	if err == nil {
 		err = r.gauge(ctx, soFar)
 	}
 	if err != nil {
-		return err
+		return
 	}
 	interim := Interim{Phases: phases}
 	r.told.sealsFrom = max(playing, r.FirstPhase) + 1
@@ -82,7 +77,6 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 		p, phase := &phases[i], r.FirstPhase+i
 		soFar.describe(p, phase, r.Job.schedule)
 		r.told.noGo = r.told.noGo || p.Decision == report.NoGo
-		r.told.breached = r.told.breached || r.Job.isBreachedBefore(p, soFar.Until)
 		switch {
 		case phase >= playing || len(interim.Shares) < i:
 		case p.Decision == report.Go && slices.Contains(soFar.shortOfMost()[:phase+2], true):
@@ -92,7 +86,6 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 		}
 	}
 	r.Interim(interim)
-	return nil
 }
 
 // tellNoGo gives an interim of the records, if they have one that is news. It need not wait for further lotteries.
@@ -100,10 +93,4 @@ func (r *Rehearsal) tellNoGo(phases []report.Phase) {
 	if r.Interim != nil && !r.told.noGo && report.Decisive(phases).Decision == report.NoGo {
 		r.Interim(Interim{Phases: slices.Clone(phases)})
 	}
-}
-
-// isBreachedBefore reports whether a phase is a no-go by its whole minutes before some second.
-func (j *Job) isBreachedBefore(p *report.Phase, second int64) bool {
-	return p.Decision == report.NoGo && p.Limit.Rule != report.RuleExposed &&
-		p.Limit.At.Before(j.schedule.Time(second-j.plan.Limits.For-2*input.Minute))
 }

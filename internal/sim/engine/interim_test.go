@@ -15,6 +15,8 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+func always() bool { return true }
+
 // polled rehearses a job with a poll after every round of its play, from some share of that on.
 // It counts the other rounds by their kind.
 func polled(
@@ -23,7 +25,7 @@ func polled(
 	t.Helper()
 	rounds = map[string]int{}
 	due := false
-	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return due }}
+	rehearsal := engine.Rehearsal{Job: job, Threads: 2, Due: always, PollDue: func(float64) bool { return due }}
 	rehearsal.Progress = func(_ engine.Stage, share float64) { due = share >= from }
 	rehearsal.Interim = func(interim engine.Interim) { interims = append(interims, interim) }
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
@@ -124,7 +126,7 @@ func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
 	testsize.Long(t)
 	// No poll raises an alarm, so an interim is also asked for after each phase.
 	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0, func(r *engine.Rehearsal) {
-		r.InterimDue = r.PollDue
+		r.InterimDue = always
 	})
 	const pull = 2
 	if slices.ContainsFunc(phases, isNoGo) || len(interims) == 0 || len(interims[0].Shares) >= pull {
@@ -179,7 +181,8 @@ func firstInterim(t *testing.T, job *engine.Job) (first engine.Interim) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return first.Phases == nil }}
+	rehearsal := engine.Rehearsal{Job: job, Threads: 2, Due: always}
+	rehearsal.PollDue = func(float64) bool { return first.Phases == nil }
 	rehearsal.Interim = func(interim engine.Interim) {
 		first = interim
 		cancel()

@@ -10,7 +10,6 @@ import (
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/report"
 )
 
 // PlayAll is the budget of a job that counts everybody, and plays every query to the plan's end.
@@ -26,81 +25,88 @@ func usualBudget(resolvers int, limited bool) int64 {
 	return always + eachWithoutLimits*int64(resolvers)
 }
 
-// held is how a lottery went. Its lists are indexed by phase.
-type held struct {
-	Shares []Shares
-	// Until is when the play ended at its budget, or keyset.Never.
-	Until int64
-	// Played is nil for a phase that the play did not reach, or had no need to.
-	Played []*playedPhase
-	// Midway is nil once it is over.
-	Midway *midway
-}
-
-type playedPhase struct {
-	Sites []report.Site
-	// Events is the play's so far, and Dropped is set once any query has been.
-	Events  int64
-	Dropped bool
-}
-
-// midway is how a lottery stands within a phase, or the past. Play is nil if none is going on.
-type midway struct {
-	Phase  int
-	Budget int64
-	Play   *play.Saved
-	// Resting is set if the play has passed over a calm to the end of a phase. It looks for none before NextLook.
-	Resting  bool
-	NextLook int64
-}
-
-func (j *Job) unheld(phases int) held {
-	start := &midway{Phase: load.Past, Budget: j.budget}
-	return held{Until: keyset.Never, Played: make([]*playedPhase, phases), Midway: start}
-}
-
-// A holding plays a lottery through as many phases as shortFrom has after the past. Until a query is dropped, it
-// passes over the time in which no site is short by those, and later over calms (calm.go). Each time that its budget
-// runs out, it gets as much again if mayGo says so of the phases so far, judged as if nothing more were dropped.
+// A holding takes a Play on. Until a query is dropped, it passes over the time in which no site is short, and later
+// over calms (calm.go). Each time that its budget runs out, it gets as much again if the run may still be a go.
 type holding struct {
 	*Rehearsal
-	lottery   load.Lottery
-	shortFrom []int64
-	terms     load.Terms
-	mayGo     func([]report.Phase) bool
-	// between, unless nil, is called after each round of the play.
-	between func(*holding) error
+	order    *Play
+	audience Audience
 
-	held
+	// legs holds those that are finished.
+	legs []leg
 	midway
+	// ended is set once the budget has done that.
+	ended   bool
 	play    *play.Play
 	company Company
 }
 
-// run goes on from how the lottery stood.
-func (h *holding) run(ctx context.Context, from held) (held, error) {
-	if from.Midway == nil {
-		return from, nil
-	}
-	h.held, h.midway = held{Until: from.Until, Played: slices.Clone(from.Played)}, *from.Midway
+func (h *holding) run(ctx context.Context) (*Play, error) {
 	defer h.endPlay()
-	if h.Play != nil {
-		shares, err := load.Decode(h.Job.schedule.Under(h.terms), from.Shares...)
-		if err != nil {
-			return held{}, err
-		}
-		shares.Lottery = h.lottery
-		h.play = play.Resume(h.newStage(), h.Play, shares)
+	if err := h.resume(); err != nil {
+		return nil, err
 	}
-	for ; h.Phase < len(h.Played) && h.Until == keyset.Never; h.Phase++ {
-		if h.shortFrom[1+h.Phase] == keyset.Never && (h.play == nil || !h.play.Dropped()) {
+	for h.Phase < h.order.phases() && !h.ended {
+		if h.order.ShortFrom[1+h.Phase] == keyset.Never && (h.play == nil || !h.play.Dropped()) {
 			h.endPlay()
 		} else if err := h.playPhase(ctx); err != nil {
-			return held{}, err
+			return nil, err
 		}
+		if h.Phase != load.Past || h.ended {
+			h.legs = append(h.legs, h.lastLeg())
+		}
+		h.Phase++
 	}
-	h.Shares = h.encode(len(h.Played), h.Until)
-	return h.held, nil
+	return h.with(h.legs), nil
+}
+
+// resume goes to where the order stands.
+func (h *holding) resume() error {
+	h.midway = midway{Phase: load.Past, Budget: h.Job.budget}
+	if legs := h.order.Legs; len(legs) > 0 {
+		h.midway = *legs[len(legs)-1].Next
+	}
+	if h.midway.Play == nil {
+		return nil
+	}
+	shares, err := load.Decode(h.Job.schedule.Under(h.order.Terms), h.Job.outcome(h.order).Shares[:len(h.order.Legs)]...)
+	if err == nil {
+		shares.Lottery = h.order.Lottery
+		h.play = play.Resume(h.newStage(), h.midway.Play, shares)
+	}
+	return err
+}
+
+func (h *holding) with(legs []leg) *Play {
+	p := *h.order
+	p.Legs = legs
+	return &p
+}
+
+// legSoFar returns that of the phase at hand, up to some second.
+func (h *holding) legSoFar(until int64) leg {
+	phase, next := max(h.Phase, 0), h.midway
+	next.Play = nil
+	if h.play != nil {
+		next.Play = h.play.Save()
+	}
+	return leg{Shares: h.encode(phase+1, until)[phase], Until: until, Next: &next, Hopeless: h.order.Hopeless <= phase}
+}
+
+// lastLeg returns it once the phase, or the play, has ended.
+func (h *holding) lastLeg() (last leg) {
+	p := h.play
+	if h.ended {
+		last = h.legSoFar(p.Reached)
+		last.Next = nil
+	} else {
+		last = h.legSoFar(keyset.Never)
+		last.Next.Phase++
+	}
+	if p != nil && h.Phase != load.Past && (!h.ended || p.Reached > h.Job.schedule.SpanOf(h.Phase).From) {
+		last.Played = &playedPhase{p.Figures(h.Phase), p.Events, p.Dropped()}
+	}
+	return last
 }
 
 // newStage returns one whose troupes are cast whenever they are needed.
@@ -108,13 +114,13 @@ func (h *holding) newStage() play.Stage {
 	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
-		Schedule: h.Job.schedule.Under(h.terms), Resolvers: h.Job.roster.Len(),
+		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
 		Cast: cast, Slack: slack, Room: h.casting().Room(),
 	}
 }
 
 func (h *holding) casting() Casting {
-	return Casting{h.lottery, h.Job.root.Phases[len(h.Played)-1].To, h.Cramped}
+	return Casting{h.order.Lottery, h.Job.root.Phases[h.order.phases()-1].To, h.order.Cramped}
 }
 
 func (h *holding) cast() Company {
@@ -144,25 +150,24 @@ func (h *holding) playPhase(ctx context.Context) error {
 	schedule := h.Job.schedule
 	span := schedule.SpanOf(h.Phase)
 	if h.play == nil {
-		h.play = play.New(h.newStage(), h.lottery, h.shortFrom[1+h.Phase])
+		h.play = play.New(h.newStage(), h.order.Lottery, h.order.ShortFrom[1+h.Phase])
 		h.Resting, h.NextLook = false, h.play.Reached+1
 	}
-	from, to := slices.Min(h.shortFrom), schedule.Phases[len(h.Played)-1].To
-	for h.play.Reached < span.To && h.Until == keyset.Never {
+	from, to := slices.Min(h.order.ShortFrom), schedule.Phases[h.order.phases()-1].To
+	for h.play.Reached < span.To && !h.ended {
 		err := h.advance(ctx, span)
 		p := h.play
-		h.tell(float64(p.Reached-from) / float64(max(to-from, 1)))
+		if h.audience.Progress != nil {
+			h.audience.Progress(float64(p.Reached-from) / float64(max(to-from, 1)))
+		}
 		if err == nil && p.Events > h.Budget && p.Reached < span.To {
 			err = h.review(ctx)
-		} else if err == nil && h.between != nil {
-			err = h.between(h)
+		} else if err == nil && h.audience.Tell != nil && h.Due != nil && h.Due() {
+			h.audience.Tell(h.with(append(slices.Clip(h.legs), h.legSoFar(p.Reached))))
 		}
 		if err != nil {
 			return err
 		}
-	}
-	if p := h.play; h.Phase != load.Past && (p.Reached > span.From || h.Until == keyset.Never) {
-		h.Played[h.Phase] = &playedPhase{p.Figures(h.Phase), p.Events, p.Dropped()}
 	}
 	return nil
 }
@@ -175,38 +180,32 @@ func (h *holding) advance(ctx context.Context, phase keyset.Span) error {
 }
 
 // review ends a play whose budget has run out, or gives it more.
-func (h *holding) review(ctx context.Context) error {
-	if h.Job.plan.Limits != nil {
-		// More play is never wrong, so the poll's word is enough for that. Only a round ends it: here or earlier.
-		task := h.Job.provisionalTask(h.encode(max(h.Phase, 0)+1, h.play.Reached), h.lottery)
-		judged, err := h.foretell(ctx, task)
-		if err == nil && !h.mayGo(judged) && (h.lottery.Number > 0 || !h.told.breached) {
-			judged, err = h.judge(ctx, task)
-		}
-		if err != nil || h.mayGo(judged) {
-			h.Budget = 2 * h.play.Events
-			return err
-		}
+func (h *holding) review(ctx context.Context) (err error) {
+	phase := max(h.Phase, 0)
+	h.ended = h.Job.plan.Limits == nil || h.order.Hopeless <= phase
+	if !h.ended {
+		h.ended, err = h.rulesOutGo(ctx, h.Job.provisionalTask(h.encode(phase+1, h.play.Reached), h.order.Lottery))
 	}
-	h.Until = h.play.Reached
-	return nil
+	h.Budget = 2 * h.play.Events
+	return err
 }
 
-// snapshot returns how the lottery stands between two rounds.
-func (h *holding) snapshot() held {
-	return held{
-		Shares: h.encode(max(h.Phase, 0)+1, h.play.Reached), Until: h.Until, Played: slices.Clone(h.Played),
-		Midway: &midway{h.Phase, h.Budget, h.play.Save(), h.Resting, h.NextLook},
-	}
-}
-
+// encode returns the shares of the first phases, as far as they are before a second. That must not lie in a finished one.
 func (h *holding) encode(phases int, until int64) []Shares {
 	shares := load.NewShares(h.Job.schedule)
 	if h.play != nil {
 		*shares = *h.play.Shares
 	}
-	shares.Crowds = h.terms.Crowds
-	return encode(shares, phases, until)
+	shares.Crowds = h.order.Terms.Crowds
+	encoded := make([]Shares, phases)
+	for phase := range encoded {
+		if phase < len(h.legs) {
+			encoded[phase] = h.legs[phase].Shares
+		} else {
+			encoded[phase] = shares.Encode(phase, until)
+		}
+	}
+	return encoded
 }
 
 // encode returns the shares of the first phases, as far as they are before a second.

@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -25,40 +23,55 @@ func mostReplayed(resolvers int) int { return min(resolvers/otherLots, 256) }
 
 // A swing is the most users that other lots fail in a phase, beyond those who failed in the lottery itself.
 type swing struct {
-	// lasting counts against users_failing, and brief against peak.
-	lasting, brief int64
+	// Lasting counts against users_failing, and Brief against peak.
+	Lasting, Brief int64
 }
 
-// swings returns each phase's, among some resolvers. Each counts with its whole stake.
-func (j *Job) swings(ctx context.Context, shares []Shares, lottery load.Lottery, stakes []stake) ([]swing, error) {
-	played, err := j.sceneOf(ctx, j.provisionalTask(shares, lottery))
-	if err != nil {
-		return nil, err
+// otherLotsOf is the errand that finds each phase's among some resolvers. Each counts with its whole stake.
+type otherLotsOf struct{ Stakes []stake }
+
+func (*otherLotsOf) String() string { return "other lots" }
+
+// findSwings gives a lottery those of the largest, unless it has them.
+func (c *confirmation) findSwings(ctx context.Context, f *further) error {
+	const positions = 16
+	if f.swings != nil {
+		return nil
 	}
-	large := make([]population.Resolver, len(stakes))
-	err = parallel.Each(ctx, len(stakes), func(i int) error {
-		shard, err := j.roster.Shard(j.roster.ShardOf(stakes[i].index))
-		if err == nil {
-			shard.Draw(stakes[i].index-shard.First, &large[i])
-			large[i].Users = stakes[i].users
+	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.Users == c.leastStake() })]
+	f.swings = make([]swing, len(f.Shares))
+	if len(replayed) == 0 {
+		return nil
+	}
+	task := c.Job.provisionalTask(f.Shares, f.lottery).with(&otherLotsOf{replayed}, positions)
+	parts, err := ask[[]swing](ctx, c.Rehearsal, task)
+	for _, part := range parts {
+		for phase, s := range part {
+			f.swings[phase].include(s)
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
 	}
-	failed := make([][][]keyset.Span, 1+otherLots)
-	err = parallel.Each(ctx, len(failed), func(k int) (err error) {
+	return err
+}
+
+func (o *otherLotsOf) do(ctx context.Context, t *thread, position int) (any, error) {
+	j, played := t.job, t.player.Scene
+	large := make([]population.Resolver, len(o.Stakes))
+	for i, s := range o.Stakes {
+		if err := j.drawStake(s, &large[i]); err != nil {
+			return nil, err
+		}
+		large[i].Users = s.Users
+	}
+	own, err := j.replay(ctx, played, large)
+	swings := make([]swing, len(t.task.shares))
+	for k := 1 + position; k <= otherLots && err == nil; k += t.task.shards {
 		shares := *played.Shares
 		shares.Lottery.Number += k
 		scene := &fastforward.Scene{Root: played.Root, Shares: &shares, Until: played.Until, Cache: played.Cache}
-		failed[k], err = j.replay(ctx, scene, large)
-		return err
-	})
-	swings := make([]swing, len(shares))
-	for _, other := range failed[1:] {
+		var other [][]keyset.Span
+		other, err = j.replay(ctx, scene, large)
 		for phase := 0; phase < len(swings) && err == nil; phase++ {
-			swings[phase].widen(j.frames[phase], large, failed[0], other)
+			swings[phase].widen(j.frames[phase], large, own, other)
 		}
 	}
 	return swings, err
@@ -91,10 +104,14 @@ func (s *swing) widen(frame *judge.Frame, large []population.Resolver, own, othe
 		}
 	}
 	lasting, brief := frame.Levels(&more)
-	*s = swing{max(s.lasting, lasting), max(s.brief, brief)}
+	s.include(swing{lasting, brief})
+}
+
+func (s *swing) include(other swing) {
+	*s = swing{max(s.Lasting, other.Lasting), max(s.Brief, other.Brief)}
 }
 
 // threatens reports whether twice the swing would use up a limit's room.
 func (s swing) threatens(l *report.Limit) bool {
-	return s.lasting > l.Margin/2 || s.brief > (l.PeakAllowed-l.MostUsers())/2
+	return s.Lasting > l.Margin/2 || s.Brief > (l.PeakAllowed-l.MostUsers())/2
 }

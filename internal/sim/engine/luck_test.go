@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -12,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/engine/enginetest"
 	"halvard.example/rollcall/report"
 )
 
@@ -76,27 +78,29 @@ func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
 func TestFurtherLotteriesAreTakenOverWhereTheyStood(t *testing.T) {
 	t.Parallel()
 	job := thin(300).job()
-	finish := func(from engine.Checkpoint, threads int) (reports string, saved []engine.Checkpoint, lotteries []int) {
+	finish := func(from []enginetest.Item, abreast int) (reports string, saved []enginetest.Item, lotteries []int) {
+		var mu sync.Mutex
+		shelf := enginetest.ShelfOf(from)
 		r := engine.Rehearsal{
-			Job: job, Threads: threads, SaveDue: func() bool { return true },
-			Solved: func(c engine.Checkpoint) { saved = append(saved, c) },
+			Job: job, Shelf: shelf, Due: always, Abreast: func(bool) int { return abreast },
 			Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 				return job.Compute(ctx, task, task.Shards(), engine.Options{})
 			},
 			Cast: func(c engine.Casting) engine.Company {
+				mu.Lock()
+				defer mu.Unlock()
 				lotteries = append(lotteries, c.Lottery.Number)
 				return job.Alone(c, 1)
 			},
 		}
-		transmit(t, from, &r.From)
 		phases, _, err := r.Run(t.Context())
-		return string(must.Have(json.Marshal(must.Have(phases, err)))), saved, slices.Compact(lotteries)
+		return string(must.Have(json.Marshal(must.Have(phases, err)))), shelf.History(), slices.Compact(lotteries)
 	}
-	want, saved, all := finish(engine.Checkpoint{}, 1)
+	want, saved, all := finish(nil, 1)
 	left := all
 	const spread = 6
 	for part := 1; part <= spread; part++ {
-		from := saved[len(saved)*part/spread-1]
+		from := saved[:len(saved)*part/spread]
 		got, _, played := finish(from, 1)
 		together, _, _ := finish(from, 4)
 		if got != want || together != want {

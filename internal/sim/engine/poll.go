@@ -4,11 +4,9 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/report"
@@ -16,86 +14,92 @@ import (
 
 // A poll foretells what a round would decide, from a sample of the users. It only says whether that round is worth its
 // cost: no verdict and no decision rests on it. It is the same on every machine.
+//
+// It takes each resolver with a chance that follows its users, and so all the large ones. Each counts with the users
+// that it stands for, and a quarter more: a false alarm costs only a round.
 type poll struct {
-	// sample holds resolvers with the Users that they stand for, and a quarter more: a false alarm costs only a round.
-	sample []population.Resolver
-	users  int64
+	// Grain is the fewest users that any stands for.
+	Grain int64
 }
 
 var purposePoll = draw.NewPurpose("poll")
 
-// newPoll takes each resolver with a chance that follows its users, and so all the large ones.
-func (j *Job) newPoll(ctx context.Context) (*poll, error) {
-	const toBreach, fewest, most = 100, 1 << 10, 1 << 14
-	users, err := j.roster.Users()
-	if err != nil {
-		return nil, err
-	}
-	size := min(max(toBreach*input.Whole/max(j.plan.Limits.UsersFailingPPB, 1), fewest), most)
-	grain, parts := max(users/size, 1), make([][]population.Resolver, j.Shards())
-	err = parallel.Each(ctx, j.Shards(), func(number int) error {
-		shard, err := j.roster.Shard(number)
-		for i := 0; err == nil && i < shard.Len(); i++ {
-			own := shard.Users(i)
-			if own >= grain || shard.Key(i).For(purposePoll).At(0)/(math.MaxUint64/uint64(grain)) < uint64(own) {
-				var r population.Resolver
-				shard.Draw(i, &r)
-				r.Users = max(own, grain) + max(own, grain)/4
-				parts[number] = append(parts[number], r)
-			}
-		}
-		return err
-	})
-	return &poll{slices.Concat(parts...), users}, err
-}
+func (*poll) String() string { return "poll" }
 
-// foretell is judge by the poll. The plan must have limits.
-func (r *Rehearsal) foretell(ctx context.Context, task *Task) (_ []report.Phase, err error) {
-	j := r.Job
-	if r.poll == nil {
-		r.poll, err = j.newPoll(ctx)
-		if err != nil {
-			return nil, err
-		}
-	}
-	scene, err := j.sceneOf(ctx, task)
-	if err != nil {
-		return nil, err
-	}
-	threads := make([]*thread, max(r.Threads, 1))
-	var taken atomic.Int64
-	err = parallel.Each(ctx, len(threads), func(i int) error {
-		threads[i] = j.newThread(ctx, task, scene, Options{})
-		return threads[i].answer(r.poll, &taken)
-	})
-	if err != nil {
-		return nil, err
-	}
-	phases := make([]report.Phase, len(threads[0].result.tallies))
-	parallel.For(len(phases), func(k int) {
-		var sum judge.Tally
-		for _, t := range threads {
-			sum.Merge(t.result.tallies[k])
-		}
-		sum.Users = r.poll.users
-		phases[k] = j.frames[task.firstPhase+k].Complete(&sum, []string{"sample"})
-	})
-	return phases, nil
-}
-
-// answer judges and counts a poll's resolvers, until all are taken.
-func (t *thread) answer(p *poll, taken *atomic.Int64) error {
+func (p *poll) do(_ context.Context, t *thread, position int) (any, error) {
 	t.row = resized(t.row, len(t.task.shares))
 	var parts []*judge.GroupTally
 	for _, tally := range t.result.tallies {
 		parts = append(parts, tally.Group(0))
 	}
-	for i := int(taken.Add(1)); i <= len(p.sample); i = int(taken.Add(1)) {
-		t.drawn = p.sample[i-1]
-		if err := t.judge(); err != nil {
-			return err
+	return nil, t.eachShard(position, func(shard *population.Shard) error {
+		for i := range shard.Len() {
+			own := shard.Users(i)
+			if own < p.Grain && shard.Key(i).For(purposePoll).At(0)/(math.MaxUint64/uint64(p.Grain)) >= uint64(own) {
+				continue
+			}
+			shard.Draw(i, &t.drawn)
+			t.drawn.Users = max(own, p.Grain) + max(own, p.Grain)/4
+			if err := t.judge(); err != nil {
+				return err
+			}
+			t.count(parts)
 		}
-		t.count(parts)
+		return nil
+	})
+}
+
+// foretell is judge by the poll. The plan must have limits.
+func (r *Rehearsal) foretell(ctx context.Context, task *Task) ([]report.Phase, error) {
+	const toBreach, fewest, most, positions = 100, 1 << 10, 1 << 14, 64
+	j := r.Job
+	users, err := j.roster.Users()
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	size := min(max(toBreach*input.Whole/max(j.plan.Limits.UsersFailingPPB, 1), fewest), most)
+	return r.judgeSome(ctx, task.with(&poll{max(users/size, 1)}, min(j.Shards(), positions)))
+}
+
+// judgeSome returns the reports for a task that counts only some resolvers, as if all the others validated.
+func (r *Rehearsal) judgeSome(ctx context.Context, task *Task) ([]report.Phase, error) {
+	users, err := r.Job.roster.Users()
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.round(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	for _, tally := range result.tallies {
+		tally.Users = users
+	}
+	return r.Job.complete(task, result), nil
+}
+
+// rulesOutGo reports whether the run can be no go, by the phases of a provisional task. More play is never wrong, so
+// the poll's word is enough for that. Only simulated resolvers end it, but those need not be all: others only add harm.
+func (r *Rehearsal) rulesOutGo(ctx context.Context, task *Task) (bool, error) {
+	isBroken := func(p report.Phase) bool { return p.Limit.Margin < 0 }
+	rulesOut := func(p report.Phase) bool { return isBroken(p) || task.lottery.Number == 0 && p.Decision != report.Go }
+	phases, err := r.foretell(ctx, task)
+	if err != nil || !slices.ContainsFunc(phases, rulesOut) {
+		return false, err
+	}
+	some := *task
+	for _, p := range phases {
+		const ample = 2 // The poll counts a quarter more, and a part of the shards may have less than its due.
+		if l := p.Limit; isBroken(p) {
+			enough := ample * float64(l.Allowed()) / float64(max(l.UsersFailing+l.UsersUnknown, 1))
+			some.shards = min(some.shards, 1+int(min(enough, 1)*float64(task.shards)))
+		}
+	}
+	if 2*some.shards <= task.shards {
+		phases, err = r.judgeSome(ctx, &some)
+		if err != nil || slices.ContainsFunc(phases, isBroken) {
+			return true, err
+		}
+	}
+	phases, err = r.judge(ctx, task)
+	return slices.ContainsFunc(phases, rulesOut), err
 }

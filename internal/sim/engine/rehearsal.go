@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -30,32 +31,44 @@ type Rehearsal struct {
 	FirstPhase int
 	// Round returns the merged result of a task.
 	Round func(context.Context, *Task) (*Result, error)
-	// Cast returns the troupes for a play. If it is nil, so many Threads play in this process.
+	// Play has another process Conduct a play. Its audience never blocks. If it is nil, this process does so.
+	Play func(context.Context, *Play, Audience) (*Play, error)
+	// Cast then returns the troupes. If that is nil too, so many Threads play here.
 	Cast    func(Casting) Company
 	Threads int
-	// Cramped has its plays do without all the memory that only makes them quicker.
+	// Due is often asked there whether it is time to tell how a play stands. It may be nil.
+	Due func() bool
+	// Abreast returns how many of the job's plays are worth holding at once just now: if all are sure to be needed, or
+	// else on threads that would be idle. If it is nil, Round and Play are called one at a time.
+	Abreast func(sure bool) int
+	// Cramped is as in a Play.
 	Cramped bool
-	// From may hold what an earlier rehearsal of the job has solved. Solved is given what this one has, and may be nil.
-	From   Checkpoint
-	Solved func(Checkpoint)
-	// SaveDue and InterimDue are often asked during the play whether it is time to call Solved or Interim.
-	// PollDue is asked whether to look for a no-go, which is cheap, and calls Interim only if one is likely.
-	// Any may be nil.
-	SaveDue, InterimDue, PollDue func() bool
-	Interim                      func(Interim)
-	// Progress is told of each stage as it begins, and of the share of it that this process has done. It may be nil.
+	// Shelf may be nil.
+	Shelf Shelf
+	// InterimDue is asked, whenever the records' play has told how it stands, whether it is time to call Interim.
+	// PollDue is asked whether to look for a no-go, which is cheap, and calls Interim only if one is likely. It is given
+	// the share of the budget that is spent. Any may be nil.
+	InterimDue func() bool
+	PollDue    func(spent float64) bool
+	Interim    func(Interim)
+	// Progress is told of each stage as it begins, and of the share of it that is done. It may be nil.
 	Progress func(stage Stage, share float64)
 
 	stage Stage
 	told  told
-	// poll is nil until it is needed.
-	poll *poll
+	// stakes is nil until it is needed.
+	stakes []stake
 }
 
 // Run returns the report and the shares of each phase from the first.
 func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
-	solved, err := r.solve(ctx)
+	solved, err := r.takeCensus(ctx)
 	if err != nil {
+		return nil, nil, err
+	}
+	early, dismiss := r.beginEarly(ctx, solved)
+	defer dismiss()
+	if err := r.solve(ctx, solved); err != nil {
 		return nil, nil, err
 	}
 	r.enter(Judging)
@@ -74,48 +87,51 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	}
 	if confirms {
 		r.tellNoGo(phases[r.FirstPhase:])
-		if err := r.confirm(ctx, solved, phases); err != nil {
+		if err := r.confirm(ctx, solved, phases, early); err != nil {
 			return nil, nil, err
 		}
 	}
-	if err := r.Job.tryOtherHours(ctx, solved, task.firstPhase, phases, result.tallies); err != nil {
+	dismiss()
+	skipped := r.FirstPhase - task.firstPhase
+	if err := r.tryOtherHours(ctx, solved, phases[skipped:], result.tallies[skipped:]); err != nil {
 		return nil, nil, err
 	}
-	return phases[r.FirstPhase-task.firstPhase:], solved.Shares[r.FirstPhase:], nil
+	return phases[skipped:], solved.Shares[r.FirstPhase:], nil
 }
 
-// solve goes on from the checkpoint.
-func (r *Rehearsal) solve(ctx context.Context) (_ *solution, err error) {
-	s := &solution{held: r.Job.unheld(r.Job.Phases())}
-	switch from := r.From.solved; {
-	case from == nil:
-		r.enter(Counting)
-		s.Census, err = r.survey(ctx)
-		if err != nil {
-			return nil, err
-		}
-	case from.Midway == nil:
-		return from, nil
-	default:
-		*s = *from
+// takeCensus returns a solution that lacks its play.
+func (r *Rehearsal) takeCensus(ctx context.Context) (*solution, error) {
+	if kept := fetch[*census.Census](ctx, r.Shelf, r.Job.censusKey()); len(kept) > 0 {
+		return &solution{Census: kept[0]}, nil
 	}
+	r.enter(Counting)
+	c, err := r.survey(ctx)
+	if err == nil {
+		keep(r.Shelf, r.Job.censusKey(), c)
+	}
+	return &solution{Census: c}, err
+}
+
+// solve holds the lottery that the records come from.
+func (r *Rehearsal) solve(ctx context.Context, s *solution) error {
 	if slices.Min(s.Census.ShortFrom) != keyset.Never {
 		r.enter(Playing)
 	}
-	h := holding{Rehearsal: r, shortFrom: s.Census.ShortFrom, terms: s.Census.Terms}
-	h.mayGo = func(phases []report.Phase) bool {
-		return !slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
-	}
 	r.told = told{sealsFrom: r.FirstPhase + 1}
-	h.between = func(h *holding) error { return r.pause(ctx, s, h) }
-	s.held, err = h.run(ctx, s.held)
-	if err == nil {
-		err = r.gauge(ctx, s)
+	p := &Play{ShortFrom: s.Census.ShortFrom, Terms: s.Census.Terms, Hopeless: r.Job.Phases(), Cramped: r.Cramped}
+	p, err := r.hold(ctx, p, func(ctx context.Context, p *Play) { r.watch(ctx, s.Census, p) }, r.tell)
+	if err != nil {
+		return err
 	}
-	if err == nil && r.Solved != nil {
-		r.Solved(Checkpoint{s})
+	s.held = r.Job.outcome(p)
+	return r.gauge(ctx, s)
+}
+
+func (r *Rehearsal) abreast(sure bool) int {
+	if r.Abreast == nil {
+		return 1
 	}
-	return s, err
+	return max(r.Abreast(sure), 1)
 }
 
 func (r *Rehearsal) enter(stage Stage) {
@@ -146,18 +162,23 @@ func (r *Rehearsal) judge(ctx context.Context, task *Task) ([]report.Phase, erro
 	return r.Job.reports(task, result), nil
 }
 
+// reports returns those of a task's result, with their digests if it gave the records.
 func (j *Job) reports(task *Task, result *Result) []report.Phase {
-	phases := make([]report.Phase, len(result.tallies))
-	parallel.For(len(phases), func(k int) {
-		phases[k] = j.frames[task.firstPhase+k].Complete(result.tallies[k], j.roster.Groups())
-		if task.kind == forDecisions {
-			return
-		}
+	phases := j.complete(task, result)
+	for k := 0; k < len(phases) && task.kind == forRecords; k++ {
 		hashes := make([][32]byte, j.Shards())
 		for shard := range hashes {
 			hashes[shard] = result.hashes[shard][k]
 		}
 		phases[k].Digest = Digest(hashes)
+	}
+	return phases
+}
+
+func (j *Job) complete(task *Task, result *Result) []report.Phase {
+	phases := make([]report.Phase, len(result.tallies))
+	parallel.For(len(phases), func(k int) {
+		phases[k] = j.frames[task.firstPhase+k].Complete(result.tallies[k], j.roster.Groups())
 	})
 	return phases
 }
@@ -168,7 +189,19 @@ func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Share
 }
 
 func (j *Job) rehearsal(options Options) *Rehearsal {
-	return &Rehearsal{Job: j, Threads: options.Threads, Round: func(ctx context.Context, task *Task) (*Result, error) {
+	round := func(ctx context.Context, task *Task) (*Result, error) {
 		return j.Compute(ctx, task, task.Shards(), options)
-	}}
+	}
+	abreast := func(sure bool) int { return j.AbreastOn(options.Threads, sure) }
+	return &Rehearsal{Job: j, Threads: options.Threads, Round: round, Abreast: abreast}
+}
+
+// AbreastOn is Rehearsal.Abreast for the threads of one process.
+// The play of a small population has work for hardly two, and takes little memory.
+func (j *Job) AbreastOn(threads int, sure bool) int {
+	const small = 1 << 15
+	if !sure || j.roster.Len() > small {
+		return 1
+	}
+	return threads
 }

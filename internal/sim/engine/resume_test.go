@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/engine/enginetest"
 	"halvard.example/rollcall/plan"
 )
 
@@ -57,23 +58,24 @@ func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 	})
 }
 
-func TestResumingFromACheckpointGivesTheSameReportsWithoutACensus(t *testing.T) {
+// shelved rehearses a job from a shelf, and returns all that it gives.
+func shelved(t *testing.T, job *engine.Job, shelf engine.Shelf, first int) (outcome string, counted bool) {
+	r := engine.Rehearsal{
+		Job: job, Shelf: shelf, FirstPhase: first,
+		Progress: func(stage engine.Stage, _ float64) { counted = counted || stage == engine.Counting },
+		Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+			return job.Compute(ctx, task, task.Shards(), engine.Options{})
+		},
+	}
+	phases, shares, err := r.Run(t.Context())
+	return string(must.Have(json.Marshal([]any{must.Have(phases, err), shares}))), counted
+}
+
+func TestResumingFromTheShelfGivesTheSameReportsWithoutACensus(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
-		job := newJob(t, p, pop, seed)
-		var sent engine.Checkpoint
-		finish := func() (outcome string, counted bool) {
-			r := engine.Rehearsal{
-				Job: job, From: sent, Solved: func(c engine.Checkpoint) { transmit(t, c, &sent) },
-				Progress: func(stage engine.Stage, _ float64) { counted = counted || stage == engine.Counting },
-				Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-					return job.Compute(ctx, task, task.Shards(), engine.Options{})
-				},
-			}
-			phases, shares, err := r.Run(t.Context())
-			return string(must.Have(json.Marshal([]any{must.Have(phases, err), shares}))), counted
-		}
-		want, _ := finish()
-		if got, counted := finish(); got != want || counted {
+		job, shelf := newJob(t, p, pop, seed), new(enginetest.Shelf)
+		want, _ := shelved(t, job, shelf, 0)
+		if got, counted := shelved(t, job, shelf, 0); got != want || counted {
 			t.Errorf("counted again: %t (-first +resumed):\n%s", counted, cmp.Diff(want, got))
 		}
 	})

@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/engine/enginetest"
 	"halvard.example/rollcall/plan"
 )
 
@@ -185,10 +186,12 @@ func TestARevisionCountsTheClientsOfAChangedCache(t *testing.T) {
 // censusOf returns the result of a job's first census and all that is solved from it. The revision may be nil.
 func censusOf(t *testing.T, job *engine.Job, revision *engine.Revision, earlier *engine.Result) (*engine.Result, []byte) {
 	var first *engine.Result
-	var solved []byte
-	rehearsal := engine.Rehearsal{Job: job, Solved: func(c engine.Checkpoint) { solved = must.Have(c.MarshalBinary()) }}
+	shelf := new(enginetest.Shelf)
+	rehearsal := engine.Rehearsal{Job: job, Shelf: shelf}
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (_ *engine.Result, err error) {
 		switch {
+		case task.String() == "denials":
+			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
 		case !task.IsFirstCensus():
 			return nil, context.Canceled
 		case revision != nil:
@@ -201,6 +204,10 @@ func censusOf(t *testing.T, job *engine.Job, revision *engine.Revision, earlier 
 	_, _, err := rehearsal.Run(t.Context())
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, census.ErrRecount) {
 		t.Fatal(err)
+	}
+	var solved []byte
+	for _, item := range shelf.History() {
+		solved = append(solved, item.Data...)
 	}
 	return first, solved
 }

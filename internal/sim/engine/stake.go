@@ -5,50 +5,84 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 )
 
 // A stake is the users that one resolver's luck decides for: its own, and those of all who depend on it.
 type stake struct {
-	index int
-	users int64
-	// shared is set for a cache with clients.
-	shared bool
+	Index int
+	Users int64
+	// Shared is set for a cache with clients.
+	Shared bool
 }
 
-// stakes returns so many of the largest, in order. Those that the population lacks are zero.
-func (j *Job) stakes(ctx context.Context, count int) ([]stake, error) {
-	own, below := make([][]stake, j.Shards()), make([]map[int]int64, j.Shards())
-	err := parallel.Each(ctx, j.Shards(), func(number int) error {
-		shard, err := j.roster.Shard(number)
-		if err != nil {
-			return err
+// mostStakes is how many any check of luck looks at.
+const mostStakes = mostGamblers + 1
+
+// stakeCount is the errand that finds the largest.
+type stakeCount struct{ Most int }
+
+func (*stakeCount) String() string { return "stakes" }
+
+// someStakes holds the largest by their own users among some resolvers, and how many of those are below each cache.
+type someStakes struct {
+	Own   []stake
+	Below map[int]int64
+}
+
+func (c *stakeCount) do(_ context.Context, t *thread, position int) (any, error) {
+	some := &someStakes{Below: map[int]int64{}}
+	least := int64(1)
+	return some, t.eachShard(position, func(shard *population.Shard) error {
+		for i := range shard.Len() {
+			shard.DrawIf(i, &t.drawn, func() bool { return false })
+			if t.drawn.Users >= least {
+				some.Own = append(some.Own, stake{Index: shard.Index(i), Users: t.drawn.Users})
+			}
+			addToCaches(some.Below, &t.drawn, t.drawn.Users)
 		}
-		var drawn population.Resolver
-		stakes := make([]stake, shard.Len())
-		below[number] = map[int]int64{}
-		for i := range stakes {
-			shard.DrawIf(i, &drawn, func() bool { return false })
-			stakes[i] = stake{index: shard.Index(i), users: drawn.Users}
-			addToCaches(below[number], &drawn, drawn.Users)
+		some.Own = largest(some.Own, c.Most)
+		if len(some.Own) == c.Most {
+			least = some.Own[c.Most-1].Users + 1 // Of equals, the first count.
 		}
-		own[number] = largest(stakes, count)
 		return nil
 	})
+}
+
+// largestStakes returns mostStakes of them, in order. Those that the population lacks are zero.
+func (r *Rehearsal) largestStakes(ctx context.Context) ([]stake, error) {
+	const positions = 32
+	if r.stakes != nil {
+		return r.stakes, nil
+	}
+	parts, err := ask[someStakes](ctx, r, r.Job.overShards(&stakeCount{mostStakes}, positions))
 	if err != nil {
 		return nil, err
 	}
-	ofCaches, err := j.stakesOfCaches(below)
-	stakes := slices.DeleteFunc(slices.Concat(own...), func(s stake) bool { return ofCaches[s.index] > 0 })
-	for index, users := range ofCaches {
-		stakes = append(stakes, stake{index: index, users: users, shared: true})
+	var stakes []stake
+	var below []map[int]int64
+	for _, some := range parts {
+		stakes, below = append(stakes, some.Own...), append(below, some.Below)
 	}
-	return largest(append(stakes, make([]stake, count)...), count), err
+	ofCaches, err := r.Job.stakesOfCaches(below)
+	stakes = slices.DeleteFunc(stakes, func(s stake) bool { return ofCaches[s.Index] > 0 })
+	for index, users := range ofCaches {
+		stakes = append(stakes, stake{Index: index, Users: users, Shared: true})
+	}
+	r.stakes = largest(append(stakes, make([]stake, mostStakes)...), mostStakes)
+	return r.stakes, err
+}
+
+func (j *Job) drawStake(s stake, into *population.Resolver) error {
+	shard, err := j.roster.Shard(j.roster.ShardOf(s.Index))
+	if err == nil {
+		shard.Draw(s.Index-shard.First, into)
+	}
+	return err
 }
 
 func largest(stakes []stake, count int) []stake {
-	slices.SortFunc(stakes, func(a, b stake) int { return cmp.Or(cmp.Compare(b.users, a.users), a.index-b.index) })
+	slices.SortFunc(stakes, func(a, b stake) int { return cmp.Or(cmp.Compare(b.Users, a.Users), a.Index-b.Index) })
 	return slices.Clone(stakes[:min(count, len(stakes))])
 }
 

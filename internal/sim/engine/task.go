@@ -31,6 +31,8 @@ type Task struct {
 	lottery load.Lottery
 	// look is that of a census.
 	look census.Look
+	// errand, unless nil, is done instead, for positions of its own.
+	errand errand
 }
 
 type taskKind uint8
@@ -58,7 +60,12 @@ func (j *Job) provisionalTask(shares []Shares, lottery load.Lottery) *Task {
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
 // String names the round, for logs.
-func (t *Task) String() string { return [...]string{"verdicts", "decisions", "census"}[t.kind] }
+func (t *Task) String() string {
+	if t.errand != nil {
+		return t.errand.String()
+	}
+	return [...]string{"verdicts", "decisions", "census"}[t.kind]
+}
 
 // Result is a task's answer for some positions. The zero value covers none.
 type Result struct {
@@ -66,7 +73,7 @@ type Result struct {
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
 	tallies []*judge.Tally
-	// sheets holds each shard's in a census.
+	// sheets holds each shard's in a census, and each position's answer in an errand.
 	sheets map[int][]byte
 }
 

@@ -45,6 +45,13 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	return t
 }
 
+func (t *thread) do(ctx context.Context, position int) error {
+	if t.task.errand != nil {
+		return t.runErrand(ctx, position)
+	}
+	return t.take(t.job.shardAt(position))
+}
+
 func (t *thread) take(index int) error {
 	shard, err := t.job.roster.Shard(index)
 	if err != nil {

@@ -10,37 +10,37 @@ import (
 )
 
 // want raises what each trial wants to what one of its lotteries calls for, and drops those that are settled.
-func (c *confirmation) want(ctx context.Context, f *further) (err error) {
-	var swings []swing
-	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.users == c.leastStake() })]
+func (c *confirmation) want(ctx context.Context, f *further) error {
 	for _, t := range c.trials {
-		c.mostEvents = max(c.mostEvents, f.Played[t.phase].events())
-		after := func(s swing) int { return c.lotteriesAfter(t, &f.judged[t.phase], f.Played[t.phase], s) }
-		t.wanted = max(t.wanted, after(swing{}))
-		if t.report.Decision != report.Go || t.wanted >= after(swing{math.MaxInt64, math.MaxInt64}) {
+		t.wanted = max(t.wanted, c.lotteriesAfter(t, f, swing{}))
+		if !c.needsSwings(t, f) {
 			continue
 		}
-		if swings == nil {
-			swings, err = c.Job.swings(ctx, f.Shares, f.lottery, replayed)
-		}
-		if err != nil {
+		if err := c.findSwings(ctx, f); err != nil {
 			return err
 		}
-		t.wanted = max(t.wanted, after(swings[t.phase]))
+		t.wanted = max(t.wanted, c.lotteriesAfter(t, f, f.swings[t.phase]))
 	}
 	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !t.open() })
 	c.dropNeedless()
 	return nil
 }
 
+// needsSwings reports whether those of a lottery could make a trial want more.
+func (c *confirmation) needsSwings(t *trial, f *further) bool {
+	least, most := c.lotteriesAfter(t, f, swing{}), c.lotteriesAfter(t, f, swing{math.MaxInt64, math.MaxInt64})
+	return t.report.Decision == report.Go && max(t.wanted, least) < most
+}
+
 // leastStake returns the largest of those who are not replayed.
-func (c *confirmation) leastStake() int64 { return c.stakes[len(c.stakes)-1].users }
+func (c *confirmation) leastStake() int64 { return c.stakes[len(c.stakes)-1].Users }
 
 // lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
 // margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
 // Cheap ones are held more often, and few are for the sake of large resolvers whose luck does not swing.
-func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase, s swing) int {
+func (c *confirmation) lotteriesAfter(t *trial, f *further, s swing) int {
 	const handful, fewTimes = 6, 4
+	judged, played := &f.judged[t.phase], f.Played[t.phase]
 	affordable, loads := c.affordable(played.events()), 1
 	if c.solved.Census.Doubtful[t.phase] {
 		loads = 2
@@ -48,15 +48,15 @@ func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *pl
 	if !played.dropped() {
 		return loads
 	}
-	if loads > 1 && affordable >= c.loads() {
-		loads = c.loads()
+	if loads > 1 && affordable >= c.solved.loads() {
+		loads = c.solved.loads()
 	}
 	margin := min(judged.Limit.Margin, t.report.Limit.Margin)
 	wanted := loads
 	if harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); harm > margin/fewTimes {
 		wanted = max(wanted, min(max(affordable, 2), 8))
 	}
-	if c.stakes[0].users <= margin/handful {
+	if c.stakes[0].Users <= margin/handful {
 		return wanted
 	}
 	if c.leastStake() > margin/handful || s.threatens(judged.Limit) || s.threatens(t.report.Limit) {
