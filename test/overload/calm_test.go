@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/engine/enginetest"
 	"halvard.example/rollcall/internal/sim/load"
@@ -20,8 +21,7 @@ import (
 
 // twoStorms has a fleet restart at once on the first day and on the 40th, and fall out of step soon after each.
 // Its last steps come on the 70th and the 71st. TCP has next to no capacity, but nobody needs any.
-func twoStorms(t *testing.T, resolvers int) *engine.Job {
-	t.Helper()
+func twoStorms(resolvers int) populationtest.Case {
 	c := trial{
 		ttl: "4m", end: "75d", step: "sign: [K2]}, {id: calm, at: 70d}, {id: last, at: 71d",
 		sites: fmt.Sprintf("{name: a, udp_per_second: %d, tcp_per_second: 2}", resolvers/50+20),
@@ -32,7 +32,7 @@ func twoStorms(t *testing.T, resolvers int) *engine.Job {
 				"{at: {uniform: [40d, 40d2s]}}, {at: {uniform: [40d10m, 40d1h]}}"),
 		"count: 5, updates: opaque, candidates: [{software: once}, {software: thrice}]")
 	c.Plan += "limits: {users_failing: 90%}\n"
-	return jobOf(t, c, 1)
+	return c
 }
 
 // watched is a rehearsal with the days on which each lottery's troupes began and were last at work.
@@ -81,7 +81,7 @@ func TestAPlayPassesOverCalms(t *testing.T) {
 	for _, resolvers := range []int{500, 20000} { // The second has a sampled census.
 		t.Run(fmt.Sprint(resolvers), func(t *testing.T) {
 			t.Parallel()
-			job := twoStorms(t, resolvers)
+			job := jobOf(t, twoStorms(resolvers), 1)
 			usual := watch(t, job)
 			whole := watch(t, must.Have(job.WithBudget(engine.PlayAll)))
 			if got := whole.casts[load.Lottery{}]; !cmp.Equal(got, [][2]int64{{0, 75}}) {
@@ -105,7 +105,7 @@ func TestAPlayPassesOverCalms(t *testing.T) {
 
 func TestAPlayIsTakenOverInAnyCalm(t *testing.T) {
 	t.Parallel()
-	job := twoStorms(t, 500)
+	job := jobOf(t, twoStorms(500), 1)
 	first := watch(t, job)
 	if len(first.casts[load.Lottery{}]) != 2 {
 		t.Fatalf("the days %v were played", first.casts)

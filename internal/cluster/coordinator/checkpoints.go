@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// heirs is how many peers get what a run puts on its shelf. An item can have megabytes, and holds up the cues behind it.
+// heirs is how many peers get a shelf's items. Each can have megabytes, and holds up the cues behind it.
 const heirs = 3
 
 const mostShelved = 4096
@@ -23,11 +23,13 @@ func newCheckpoints() *memo.Memo[engine.Key, []byte] {
 type shelf struct {
 	*Coordinator
 	run string
+	led *ledRun
 }
 
 func (s shelf) Keep(key engine.Key, item []byte) {
 	news := &link.Checkpoint{Key: key, Data: item}
 	s.keepCheckpoint(news)
+	s.led.shelved.Store(key, news)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.machine.Succession(s.run)
@@ -40,8 +42,9 @@ func (s shelf) Keep(key engine.Key, item []byte) {
 
 func (s shelf) Fetch(_ context.Context, keys []engine.Key) map[engine.Key][]byte {
 	found := map[engine.Key][]byte{}
+	none := func() ([]byte, error) { return nil, errors.New("there is none") }
 	for _, key := range keys {
-		found[key], _ = s.checkpoints.Load().Get(key, func() ([]byte, error) { return nil, errors.New("there is none") })
+		found[key], _ = s.checkpoints.Load().Get(key, none)
 	}
 	return found
 }
@@ -49,4 +52,13 @@ func (s shelf) Fetch(_ context.Context, keys []engine.Key) map[engine.Key][]byte
 func (c *Coordinator) keepCheckpoint(news *link.Checkpoint) {
 	c.checkpoints.Load().Forget(news.Key)
 	c.checkpoints.Load().Put(news.Key, news.Data)
+}
+
+// brief sends a peer that has just joined the items of the runs that are led here. The lock is held.
+func (c *Coordinator) brief(peer *member) {
+	for _, led := range c.leading {
+		for _, news := range led.shelved.Range {
+			peer.link.Send(link.Message{Checkpoint: news.(*link.Checkpoint)})
+		}
+	}
 }

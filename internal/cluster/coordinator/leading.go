@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type ledRun struct {
 	outlook atomic.Pointer[jobs.Headway]
 	// cramped is set once memory has run out after it hasCast a play.
 	hasCast, cramped atomic.Bool
+	// shelved holds the latest item for each key that it has put on its shelf.
+	shelved sync.Map
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {

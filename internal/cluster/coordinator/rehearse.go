@@ -113,7 +113,7 @@ func (c *Coordinator) rehearse(
 		c.leaveOff(ctx, run.Inputs, err)
 		return nil, err
 	}
-	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), Shelf: shelf{c, run.Name}}
+	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), Shelf: shelf{c, run.Name, led}}
 	defer func() { c.leaveOff(ctx, run.Inputs, err) }()
 	if run.KeepsRecords() && run.Name != "" {
 		polls, interims := newPolls(), newInterims()

@@ -55,7 +55,8 @@ func (j *Job) catchUp(ctx context.Context, p *Play, e *earlyPlay) *Play {
 	}
 	defer e.stop()
 	defer context.AfterFunc(ctx, e.stop)()
-	wanted, guessed, alike := j.legKeys(p), j.legKeys(e.guess), 0
+	wanted, guessed := j.legKeys(p), j.legKeys(e.guess)
+	alike := 0
 	for alike < len(wanted) && wanted[alike] == guessed[alike] {
 		alike++
 	}

@@ -39,7 +39,7 @@ func (r *Rehearsal) hold(
 	return p, err
 }
 
-// conduct has a play done, here or elsewhere. One that is elsewhere does not wait for watch, which gets only the latest.
+// conduct has a play done, here or elsewhere. Elsewhere it does not wait for watch, which gets only the latest.
 func (r *Rehearsal) conduct(
 	ctx context.Context, p *Play, progress func(float64), watch func(context.Context, *Play),
 ) (*Play, error) {

@@ -73,7 +73,9 @@ func (r *Rehearsal) wager(ctx context.Context, against *Task, g gamble, stakes [
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
-func (r *Rehearsal) tryOtherHours(ctx context.Context, s *solution, phases []report.Phase, tallies []*judge.Tally) error {
+func (r *Rehearsal) tryOtherHours(
+	ctx context.Context, s *solution, phases []report.Phase, tallies []*judge.Tally,
+) error {
 	const firstFew = 16 // If one of those breaks a limit, the rest need no replay.
 	j := r.Job
 	if len(j.newGamble(s.Played, r.FirstPhase, phases, tallies).Bets) == 0 {

@@ -77,16 +77,30 @@ func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
 	}
 }
 
-func TestABreachThatHasBeenToldIsNotJudgedAgainAtTheBudget(t *testing.T) {
+func TestPollsChangeNothingWhereTheBudgetEndsAPlay(t *testing.T) {
 	s := storm{sites: withCapacity(2), groups: bearable.groups}
-	whole, _, usual := polled(t, s.job(), 0.7)
-	job := must.Have(s.job().WithBudget(whole[1].Played.Events * 9 / 10))
-	phases, _, rounds := polled(t, job, 0.7)
-	if diff := cmp.Diff(run(t, job), phases); diff != "" {
-		t.Errorf("(-without polls +with):\n%s", diff)
+	job := must.Have(s.job().WithBudget(run(t, s.job())[1].Played.Events * 9 / 10))
+	phases, _, _ := polled(t, job, 0.7)
+	if diff := cmp.Diff(run(t, job), phases); diff != "" || phases[1].PlayedUntil.IsZero() {
+		t.Errorf("it was played until %v (-without polls +with):\n%s", phases[1].PlayedUntil, diff)
 	}
-	if phases[1].PlayedUntil.IsZero() || rounds["decisions"] != usual["decisions"] {
-		t.Errorf("it was played until %v, with the rounds %v for %v", phases[1].PlayedUntil, rounds, usual)
+}
+
+func TestAFewShardsShowAClearBreachAtTheBudget(t *testing.T) {
+	const stuck = "\n  - {name: stuck, count: 20000, users: 100, software: powerdns, updates: manual, anchors: [K1]}"
+	job := must.Have(storm{sites: bearable.sites, step: "sign: [K2]", groups: bearable.groups + stuck}.job().WithBudget(1))
+	judged := 0
+	phases, _, _ := polled(t, job, 0, func(r *engine.Rehearsal) {
+		round := r.Round
+		r.PollDue, r.Round = nil, func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+			if task.String() == "decisions" {
+				judged += task.Shards().To
+			}
+			return round(ctx, task)
+		}
+	})
+	if p := phases[1]; p.Decision != report.NoGo || p.PlayedUntil.IsZero() || judged == 0 || 2*judged > job.Shards() {
+		t.Errorf("it is %s until %v, after %d of %d shards", p.Decision, p.PlayedUntil, judged, job.Shards())
 	}
 }
 

@@ -69,7 +69,8 @@ func (h *holding) resume() error {
 	if h.midway.Play == nil {
 		return nil
 	}
-	shares, err := load.Decode(h.Job.schedule.Under(h.order.Terms), h.Job.outcome(h.order).Shares[:len(h.order.Legs)]...)
+	soFar := h.Job.outcome(h.order).Shares[:len(h.order.Legs)]
+	shares, err := load.Decode(h.Job.schedule.Under(h.order.Terms), soFar...)
 	if err == nil {
 		shares.Lottery = h.order.Lottery
 		h.play = play.Resume(h.newStage(), h.midway.Play, shares)
@@ -190,7 +191,7 @@ func (h *holding) review(ctx context.Context) (err error) {
 	return err
 }
 
-// encode returns the shares of the first phases, as far as they are before a second. That must not lie in a finished one.
+// encode returns the shares of the first phases, as far as they are before a second of an unfinished one.
 func (h *holding) encode(phases int, until int64) []Shares {
 	shares := load.NewShares(h.Job.schedule)
 	if h.play != nil {

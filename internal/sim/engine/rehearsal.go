@@ -46,8 +46,8 @@ type Rehearsal struct {
 	// Shelf may be nil.
 	Shelf Shelf
 	// InterimDue is asked, whenever the records' play has told how it stands, whether it is time to call Interim.
-	// PollDue is asked whether to look for a no-go, which is cheap, and calls Interim only if one is likely. It is given
-	// the share of the budget that is spent. Any may be nil.
+	// PollDue is asked whether to look for a no-go, which is cheap, and calls Interim only if one is likely. It is
+	// given the share of the budget that is spent. Any may be nil.
 	InterimDue func() bool
 	PollDue    func(spent float64) bool
 	Interim    func(Interim)

@@ -1,0 +1,138 @@
+package overload
+
+import (
+	"context"
+	"encoding"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/population/populationtest/storm"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/engine/enginetest"
+	"halvard.example/rollcall/plan"
+)
+
+// sent returns a value as another process gets it.
+func sent[T any, P interface {
+	*T
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}](value P) P {
+	got := P(new(T))
+	return must.Have(got, got.UnmarshalBinary(must.Have(value.MarshalBinary())))
+}
+
+// apart rehearses a job from a phase on as a wide cluster does: all tasks travel, and plays go side by side.
+// It counts their casts.
+func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf) (_ rehearsal, casts int64) {
+	t.Helper()
+	var count atomic.Int64
+	round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		result, err := job.Compute(ctx, sent(task), task.Shards(), engine.Options{})
+		if err != nil {
+			return nil, err
+		}
+		return sent(result), nil
+	}
+	cast := func(c engine.Casting) engine.Company {
+		count.Add(1)
+		return job.Alone(c, 1)
+	}
+	r := engine.Rehearsal{Job: job, FirstPhase: first, Round: round, Shelf: shelf, Abreast: func(bool) int { return 4 }}
+	r.Play = func(ctx context.Context, p *engine.Play, audience engine.Audience) (*engine.Play, error) {
+		exchanges := 0
+		c := engine.Conductor{Round: round, Cast: cast}
+		c.Tell = func(p *engine.Play) { audience.Tell(sent(p)) }
+		c.Due = func() bool {
+			exchanges++
+			return exchanges&(exchanges-1) == 0
+		}
+		p, err := job.Conduct(ctx, sent(p), c)
+		if err != nil {
+			return nil, err
+		}
+		return sent(p), nil
+	}
+	phases, shares, err := r.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rehearsal{job, phases, shares}, count.Load()
+}
+
+// amended returns a plan with its later steps moved, dropped or added to.
+func amended(p *plan.Plan, random *rand.Rand) *plan.Plan {
+	other := *p
+	other.Steps = slices.Clone(p.Steps)
+	from, by := random.IntN(len(p.Steps)+1), 1+random.Int64N(p.End/8+1)
+	other.End += by
+	switch random.IntN(3) {
+	case 0:
+		other.Steps = other.Steps[:from]
+	case 1:
+		other.Steps = append(other.Steps, plan.Step{ID: "added", At: p.End})
+	default:
+		for i := from; i < len(other.Steps); i++ {
+			other.Steps[i].At += by
+		}
+	}
+	return &other
+}
+
+func TestReuseAndSideBySidePlaysChangeNoByte(t *testing.T) {
+	draw := func(seed uint64) populationtest.Case {
+		if seed%2 == 0 {
+			return storm.Moved(seed)
+		}
+		return randomCase(seed)
+	}
+	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
+		p, people := c.Load(t)
+		random, shelf := rand.New(rand.NewPCG(seed, 1)), new(enginetest.Shelf)
+		budget := []int64{1 << 8, 1 << 14, 1 << 24}[random.IntN(3)]
+		known := map[engine.Key]bool{}
+		for _, p := range []*plan.Plan{amended(p, random), p} {
+			p, err := p.Validated()
+			if err != nil || people.Check(p) != nil {
+				continue
+			}
+			job, first := must.Have(newJob(p, people, seed).WithBudget(budget)), 0
+			for first < job.Phases()-1 && known[job.PhaseKey(first)] {
+				first++
+			}
+			want := rehearse(t, job)
+			got, _ := apart(t, job, first, shelf)
+			text := func(value ...any) string { return string(must.Have(json.MarshalIndent(value, "", " "))) }
+			if diff := cmp.Diff(text(want.phases[first:], want.stored[first:]), text(got.phases, got.stored)); diff != "" {
+				t.Fatalf("from phase %d, with a budget of %d (-fresh +reused):\n%s", first, budget, diff)
+			}
+			for phase := range job.Phases() {
+				known[job.PhaseKey(phase)] = true
+			}
+		}
+	})
+}
+
+func TestAMovedDateAfterTheStormsCastsNobody(t *testing.T) {
+	t.Parallel()
+	p, people := twoStorms(500).Load(t)
+	job, shelf := newJob(p, people, 1), new(enginetest.Shelf)
+	if first, casts := apart(t, job, 0, shelf); casts < 4 || !first.dropped() {
+		t.Fatalf("the first rehearsal had %d casts", casts)
+	}
+	later := *p
+	later.End += input.Day
+	moved := newJob(must.Have(later.Validated()), people, 1)
+	got, casts := apart(t, moved, job.Phases()-1, shelf)
+	if diff := cmp.Diff(rehearse(t, moved).phases[job.Phases()-1:], got.phases); diff != "" || casts > 0 {
+		t.Errorf("it had %d casts (-fresh +reused):\n%s", casts, diff)
+	}
+}
