@@ -28,8 +28,11 @@ func (r *Rehearsal) beginEarly(ctx context.Context, s *solution) (plays map[int]
 	ctx, cancel := context.WithCancel(ctx)
 	plays = map[int]*earlyPlay{}
 	if r.Job.plan.Limits != nil && slices.Min(s.Census.MostFrom) != keyset.Never {
-		for number := 1; number < min(r.abreast(false), 1+mostEarly); number++ {
-			e := &earlyPlay{guess: r.further(s, number, r.Job.Phases(), keyset.Always), news: newBulletin()}
+		calmUntil := int64(keyset.Always)
+		for i := range min(r.abreast(false)-1, mostEarly) {
+			number := 1 + i
+			e := &earlyPlay{guess: r.further(s, number, r.Job.Phases(), calmUntil), news: newBulletin()}
+			calmUntil = slices.Min(s.Census.ShortFrom)
 			e.over, e.stop = context.WithCancel(ctx)
 			plays[number] = e
 			group.Go(func() error {

@@ -24,7 +24,7 @@ type further struct {
 }
 
 // further returns the play of one, through so many phases. None of its queries is dropped before calmUntil.
-// That is worth waiting for only if it spares much, so that most can begin at once.
+// If that spares little, it begins where the records' play does, as an early one has guessed.
 func (r *Rehearsal) further(s *solution, number, phases int, calmUntil int64) *Play {
 	j, kind := r.Job, number%s.loads()
 	p := &Play{
@@ -34,13 +34,14 @@ func (r *Rehearsal) further(s *solution, number, phases int, calmUntil int64) *P
 	if p.Lottery.Most {
 		p.Terms.LeftOpen = s.Census.MostLeftOpen
 	}
-	calm := keyset.Span{From: slices.Min(p.ShortFrom), To: calmUntil}
-	if calm.From < calm.To && census.Fetches(j.root.Timeline, calm) >= worthWaiting {
-		for i := range p.ShortFrom {
-			p.ShortFrom[i] = max(p.ShortFrom[i], calmUntil)
-			if p.ShortFrom[i] >= j.schedule.SpanOf(i-1).To {
-				p.ShortFrom[i] = keyset.Never
-			}
+	spared := keyset.Span{From: slices.Min(s.Census.ShortFrom), To: calmUntil}
+	if spared.From < spared.To && census.Fetches(j.root.Timeline, spared) < worthWaiting {
+		calmUntil = spared.From
+	}
+	for i := range p.ShortFrom {
+		p.ShortFrom[i] = max(p.ShortFrom[i], calmUntil)
+		if p.ShortFrom[i] >= j.schedule.SpanOf(i-1).To {
+			p.ShortFrom[i] = keyset.Never
 		}
 	}
 	p.ShortFrom = p.ShortFrom[:1+phases]
