@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -61,18 +62,34 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 	return p
 }
 
-// admit holds a post of Raft's back until the list is fresh.
-func (p *peerCheck) admit(r *http.Request) error {
-	cert := r.TLS.PeerCertificates[0]
-	if peer, _ := pki.PeerOf(cert); peer.Role != pki.Replica {
+// admit holds a batch of Raft's back until the list is fresh. Its sender says that it listens at the URL.
+func (p *peerCheck) admit(r *http.Request, url string) error {
+	if !fromReplica(r) {
 		return nil // The route's rule refuses it.
 	}
-	var read bytes.Buffer
-	if address := replica.Announced(io.TeeReader(r.Body, &read)); address != "" {
-		p.jury.tell(p.id.HolderOf(r.TLS.PeerCertificates), address)
+	if url != "" {
+		p.jury.tell(p.id.HolderOf(r.TLS.PeerCertificates), strings.TrimPrefix(url, "https://"))
 	}
-	r.Body = io.NopCloser(io.MultiReader(&read, r.Body))
 	ctx, cancel := context.WithTimeout(r.Context(), holdMessages)
 	defer cancel()
 	return p.check(ctx)
+}
+
+func fromReplica(r *http.Request) bool {
+	peer, _ := pki.PeerOf(r.TLS.PeerCertificates[0])
+	return peer.Role == pki.Replica
+}
+
+// announced looks ahead at the URL in a replica's post.
+func announced(r *http.Request) string {
+	if !fromReplica(r) {
+		return ""
+	}
+	var read bytes.Buffer
+	url := replica.Announced(io.TeeReader(r.Body, &read))
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(&read, r.Body), r.Body}
+	return url
 }

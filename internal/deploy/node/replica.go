@@ -112,7 +112,8 @@ func newReplica(f *frame) (part, error) {
 	api.Mount(f.mux, local)
 	api.MountQuestions(f.mux, local, compute.Answer)
 	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
-	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(replica.MaxPost), plain(log.Handler(sender)))
+	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(replica.MaxPost),
+		plain(log.Handler(sender, r.admitBatch)))
 	r.measure(f.metrics, f.Dir)
 	return r, nil
 }
@@ -208,7 +209,18 @@ func (r *replicaPart) admit(request *http.Request) error {
 	case r.alone || r.revoked.fresh():
 		return nil
 	}
-	return r.peers.admit(request)
+	return r.peers.admit(request, announced(request))
+}
+
+// admitBatch holds each further batch of a peer's post to what admit and wire.ShutOut ask of the first.
+func (r *replicaPart) admitBatch(request *http.Request, address string) (err error) {
+	if !r.revoked.fresh() {
+		err = r.peers.admit(request, address)
+	}
+	if ctx := request.Context(); r.revoked.id.Revoked.Bars(wire.Holder(ctx)) {
+		return wire.ErrRevoked(wire.Caller(ctx).Name)
+	}
+	return err
 }
 
 func (r *replicaPart) status() replica.Status {

@@ -94,13 +94,22 @@ type member struct {
 	server  *httptest.Server
 	machine *list
 	running atomic.Pointer[replica.Node]
+	standIn atomic.Pointer[http.HandlerFunc]
 }
 
 func (m *member) node() *replica.Node { return m.running.Load() }
 
 func (m *member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if handler := m.standIn.Load(); handler != nil {
+		(*handler)(w, r)
+		return
+	}
+	m.receive(w, r, func(*http.Request, string) error { return nil })
+}
+
+func (m *member) receive(w http.ResponseWriter, r *http.Request, admit func(*http.Request, string) error) {
 	if node := m.node(); node != nil {
-		node.Handler(func(r *http.Request) string { return r.Header.Get("Certificate") }).ServeHTTP(w, r)
+		node.Handler(func(r *http.Request) string { return r.Header.Get("Certificate") }, admit).ServeHTTP(w, r)
 	} else {
 		http.Error(w, "down", http.StatusServiceUnavailable)
 	}
@@ -111,7 +120,15 @@ type certificate string
 func (name certificate) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Certificate", string(name))
-	return http.DefaultTransport.RoundTrip(r)
+	return loopback.RoundTrip(r)
+}
+
+var loopback = &http.Transport{Protocols: plainHTTP2()}
+
+func plainHTTP2() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
 }
 
 func identity(cluster string, place, size int) replica.Identity {
@@ -132,11 +149,14 @@ func newCluster(t testing.TB, name string, size int) *cluster {
 
 func newMember(t testing.TB) *member {
 	m := &member{dir: t.TempDir()}
-	m.server = httptest.NewServer(m)
+	m.server = httptest.NewUnstartedServer(m)
+	m.server.Config.Protocols = plainHTTP2()
+	m.server.Start()
 	t.Cleanup(func() {
 		if node := m.node(); node != nil {
 			check(t, node.Close())
 		}
+		m.server.CloseClientConnections()
 		m.server.Close()
 	})
 	return m

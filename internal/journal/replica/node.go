@@ -70,11 +70,12 @@ type Node struct {
 	brief    bool
 	uploads  *window
 
-	inbox  chan func(*Core) // work for the one goroutine that may change the Core
-	asides sync.WaitGroup
-	stop   context.CancelCauseFunc
-	done   chan struct{}
-	err    error // set before done is closed
+	running context.Context
+	inbox   chan func(*Core) // work for the one goroutine that may change the Core
+	asides  sync.WaitGroup
+	stop    context.CancelCauseFunc
+	done    chan struct{}
+	err     error // set before done is closed
 
 	mu        sync.Mutex
 	status    Status
@@ -105,7 +106,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, describe(path, err)
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
-	n.stop = stop
+	n.running, n.stop = ctx, stop
 	n.file.OnDamage = stop
 	n.routes = &routes{
 		open: func(peer string) route { return newRoute(cfg, peer, n.log, n.uploads.congested) },

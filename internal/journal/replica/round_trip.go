@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	// A post was held up by its link if it took postSlack more than two round trips.
+	// A batch was held up by its link if it took postSlack more than two round trips.
 	postSlack = 50 * time.Millisecond
 	// A round trip is forgotten after one or two tripMemory, since the way may have become longer.
 	tripMemory = 3 * time.Second
 )
 
-// A roundTrip is the least time that a recent post to one peer took. Heartbeats keep it known during an upload.
+// A roundTrip is the least time that a recent batch to one peer took. Heartbeats keep it known during an upload.
 type roundTrip struct {
 	mu sync.Mutex
 	// least is since began, and before of the time until then.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/gob"
 	"math"
 	"testing"
 
@@ -15,12 +16,13 @@ func TestAHeartbeatStaysSmall(t *testing.T) {
 		FromBoot: math.MaxUint64, ToBoot: math.MaxUint64, Format: 4, Raft: make([]byte, 20),
 		Lineage: lineage{continued: true}.encode(),
 	}
+	const origin = "https://127.0.0.1:40000"
 	var body bytes.Buffer
-	must.Have(0, batch{"https://127.0.0.1:40000", []Message{heartbeat}}.encode(&body))
+	must.Have(0, gob.NewEncoder(&body).Encode(batch{origin, Queued([]Message{heartbeat})}))
 	one := body.Len()
 	body.Reset()
 	// On a busy machine, a read and two replies share a post.
-	must.Have(0, batch{"https://127.0.0.1:40000", []Message{heartbeat, heartbeat, heartbeat}}.encode(&body))
+	must.Have(0, gob.NewEncoder(&body).Encode(batch{origin, Queued([]Message{heartbeat, heartbeat, heartbeat})}))
 	if one > 800 || body.Len() > 920 {
 		t.Errorf("one takes %d bytes, and three %d", one, body.Len())
 	}

@@ -1,11 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"context"
-	"encoding/gob"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -20,12 +15,12 @@ const (
 	queueBytes = 8 << 20
 	// MaxPost is the most that a full queue can amount to. A page holds whole records, and a disk none over 2 GiB.
 	MaxPost = 2*queueBytes + 2<<30
-	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
+	// A post is given up if a batch has no receipt after postTimeout, plus the time that it takes at slowestLink.
 	postTimeout = 2 * time.Second
 	slowestLink = 128 << 10 // bytes per second
 )
 
-// batch is the body of a post.
+// A batch is one piece of a post's body.
 type batch struct {
 	Address  string // where the sender listens
 	Messages []Message
@@ -36,6 +31,7 @@ type batch struct {
 type route struct {
 	control, bulk *sender
 	reminders     *sender // nil without a Config.Herald
+	trip          *roundTrip
 }
 
 func (r route) lanes() []*sender {
@@ -62,15 +58,17 @@ func (r route) moveTo(address string) {
 	}
 }
 
-// sender posts messages to one peer, in order. Whatever queues up during a post goes into the next.
+// sender streams messages to one peer, in order. Whatever queues up while a batch is written goes into the next.
 type sender struct {
 	peer   string
 	origin string
 	client *http.Client
 	log    *slog.Logger
 	wake   chan struct{}
-	// arrived is told how long each post took that has arrived.
+	// arrived is told how long each batch waited for its receipt.
 	arrived func(took time.Duration)
+	// brief is set if each post ends with its first batch.
+	brief bool
 
 	mu      sync.Mutex
 	address string
@@ -99,6 +97,7 @@ func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 	quiet := slog.New(slog.DiscardHandler) // All lanes would say the same.
 	way := new(roundTrip)
 	r := route{
+		trip:    way,
 		control: newSender(cfg, peer, log, way.note),
 		bulk: newSender(cfg, peer, quiet, func(took time.Duration) {
 			way.note(took)
@@ -110,6 +109,7 @@ func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 	if cfg.Herald != nil {
 		cfg.Client = cfg.Herald
 		r.reminders = newSender(cfg, peer, quiet, func(time.Duration) {})
+		r.reminders.brief = true
 	}
 	return r
 }
@@ -123,6 +123,7 @@ func newSender(cfg Config, peer string, log *slog.Logger, arrived func(time.Dura
 }
 
 func (s *sender) enqueue(m Message) {
+	m.From = "" // The receiver takes that from the certificate.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queued < queueBytes && !s.cargoes[m.cargo()] {
@@ -140,13 +141,19 @@ func (s *sender) enqueue(m Message) {
 	}
 }
 
-func (s *sender) take() (address string, messages []Message) {
+// waiting returns where the queue is to go, and whether it holds anything.
+func (s *sender) waiting() (address string, some bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.address, len(s.queue) > 0
+}
+
+func (s *sender) take() (messages []Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	messages = s.queue
-	s.queue = nil
-	s.queued = 0
-	return s.address, messages
+	s.queue, s.queued = nil, 0
+	return messages
 }
 
 // posted lets the messages be repeated, whether or not they have arrived.
@@ -173,105 +180,5 @@ func (s *sender) moveTo(address string) {
 	if address != "" && address != s.address {
 		s.log.Info("a replica has moved", "peer", s.peer, "address", address)
 		s.address = address
-	}
-}
-
-func (s *sender) run(ctx context.Context) {
-	defer s.client.CloseIdleConnections()
-	reachable := true
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.wake:
-		}
-		address, messages := s.take()
-		if len(messages) == 0 {
-			continue
-		}
-		began := time.Now()
-		err := s.post(ctx, address, messages)
-		s.posted(messages)
-		if err == nil {
-			s.arrived(time.Since(began))
-		}
-		if err != nil && reachable && ctx.Err() == nil {
-			s.log.Warn("cannot reach a replica", "peer", s.peer, "error", err)
-		}
-		reachable = err == nil
-	}
-}
-
-// encode leaves out who sent each message, since the receiver takes that from the certificate.
-func (b batch) encode(to io.Writer) error {
-	for i := range b.Messages {
-		b.Messages[i].From = ""
-	}
-	return gob.NewEncoder(to).Encode(b)
-}
-
-func (s *sender) post(ctx context.Context, address string, messages []Message) error {
-	var body bytes.Buffer
-	if err := (batch{s.origin, messages}).encode(&body); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, postTimeout+time.Duration(body.Len())*time.Second/slowestLink)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address+Path, &body)
-	if err != nil {
-		return err
-	}
-	response, err := s.client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusNoContent {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
-	}
-	return nil
-}
-
-// Handler receives the peers' messages. peerName returns the name in the request's verified replica
-// certificate, if it has one. That name is taken as the sender, whatever a message says.
-func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from := peerName(r)
-		if from == "" || from == n.identity.Name {
-			http.Error(w, "only the cluster's other replicas may send messages", http.StatusForbidden)
-			return
-		}
-		var b batch
-		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, MaxPost)).
-			Decode(&b); err != nil || len(b.Messages) == 0 {
-			http.Error(w, "the body is not a batch of messages", http.StatusBadRequest)
-			return
-		}
-		for i := range b.Messages {
-			b.Messages[i].From = from
-			if err := n.core.checkSender(b.Messages[i]); err != nil {
-				http.Error(w, err.Error(), http.StatusConflict)
-				return
-			}
-		}
-		select {
-		case n.inbox <- func(c *Core) { n.deliver(c, b) }:
-			w.WriteHeader(http.StatusNoContent)
-		case <-n.done:
-			http.Error(w, n.stopped().Error(), http.StatusServiceUnavailable)
-		case <-r.Context().Done():
-		}
-	})
-}
-
-func (n *Node) deliver(c *Core, b batch) {
-	if first := b.Messages[0]; first.Group == c.group && !c.outdone(first) {
-		n.routes.to(first.From).moveTo(b.Address)
-	}
-	for _, m := range b.Messages {
-		if err := c.Receive(m); err != nil {
-			n.log.Warn("dropped a message", "error", err)
-		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/gob"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -15,23 +16,48 @@ import (
 	"halvard.example/rollcall/internal/journal/replica"
 )
 
-// slowLink takes two seconds over any large post, which is more than an election timeout.
-type slowLink struct{ http.RoundTripper }
+// pacedLink holds each piece of a post up for the time that its size is given.
+func pacedLink(name string, takes func(bytes int) time.Duration) *http.Client {
+	return &http.Client{Transport: link(func(r *http.Request) (*http.Response, error) {
+		r = r.Clone(r.Context())
+		r.Body = &pacedBody{ReadCloser: r.Body, takes: takes}
+		return certificate(name).RoundTrip(r)
+	})}
+}
 
-func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.ContentLength > 1<<20 {
-		time.Sleep(2 * time.Second)
+type pacedBody struct {
+	io.ReadCloser
+	takes func(bytes int) time.Duration
+	piece bytes.Buffer
+}
+
+func (b *pacedBody) Read(into []byte) (int, error) {
+	if b.piece.Len() == 0 {
+		b.piece.Grow(8 << 20)
+		whole := b.piece.AvailableBuffer()[:8<<20]
+		n, err := b.ReadCloser.Read(whole)
+		if err != nil {
+			return 0, err
+		}
+		b.piece.Write(whole[:n])
+		time.Sleep(b.takes(n))
 	}
-	return l.RoundTripper.RoundTrip(r)
+	return b.piece.Read(into)
+}
+
+// slowly takes two seconds over any large batch, which is more than an election timeout.
+func slowly(bytes int) time.Duration {
+	if bytes > 1<<20 {
+		return 2 * time.Second
+	}
+	return 0
 }
 
 func TestAnUploadGetsThroughASlowLink(t *testing.T) {
 	c := newCluster(t, "slow", 3)
 	for i, m := range c.members {
 		cfg := c.config(i)
-		cfg.Client = func(string) *http.Client {
-			return &http.Client{Transport: slowLink{certificate(cfg.Identity.Name)}}
-		}
+		cfg.Client = func(string) *http.Client { return pacedLink(cfg.Identity.Name, slowly) }
 		m.machine = &list{}
 		m.running.Store(must.Have(replica.Start(cfg)))
 	}
@@ -42,13 +68,8 @@ func TestAnUploadGetsThroughASlowLink(t *testing.T) {
 	}
 }
 
-// narrowLink passes 250 kB a second.
-type narrowLink struct{ http.RoundTripper }
-
-func (l narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
-	time.Sleep(time.Duration(r.ContentLength) * time.Second / 250_000)
-	return l.RoundTripper.RoundTrip(r)
-}
+// narrowly passes 250 kB a second.
+func narrowly(bytes int) time.Duration { return time.Duration(bytes) * time.Second / 250_000 }
 
 func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
 	testsize.Long(t)
@@ -56,9 +77,7 @@ func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
 	c := newCluster(t, "narrow", 3)
 	for i, m := range c.members {
 		cfg := c.config(i)
-		cfg.Client = func(string) *http.Client {
-			return &http.Client{Transport: narrowLink{certificate(cfg.Identity.Name)}}
-		}
+		cfg.Client = func(string) *http.Client { return pacedLink(cfg.Identity.Name, narrowly) }
 		m.machine = &list{}
 		m.running.Store(must.Have(replica.Start(cfg)))
 	}
@@ -75,12 +94,12 @@ func TestAReplacementCatchesUpOverANarrowLinkWhileBlobsAreDropped(t *testing.T) 
 	for i, m := range c.members {
 		cfg := c.config(i)
 		cfg.Client = func(peer string) *http.Client {
-			return &http.Client{Transport: link(func(r *http.Request) (*http.Response, error) {
+			return pacedLink(cfg.Identity.Name, func(bytes int) time.Duration {
 				if peer == "r2" && narrow.Load() {
-					return narrowLink{certificate(cfg.Identity.Name)}.RoundTrip(r)
+					return narrowly(bytes)
 				}
-				return certificate(cfg.Identity.Name).RoundTrip(r)
-			})}
+				return 0
+			})
 		}
 		m.machine = &list{}
 		m.running.Store(must.Have(replica.Start(cfg)))

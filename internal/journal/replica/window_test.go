@@ -63,7 +63,7 @@ func TestAForwardIsNotRepeatedUntilItsPostHasEnded(t *testing.T) {
 		for _, term := range terms {
 			s.enqueue(Message{Forward: &Forward{Term: term, Entry: entry}})
 		}
-		_, messages := s.take()
+		messages := s.take()
 		return messages
 	}
 	first := forward(1, 1, 2)
