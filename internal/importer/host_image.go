@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -119,18 +118,12 @@ func (im *inventoryImport) guessImage(r *host.Resolver, trusted []string, date t
 	return orOther(without(image, without(im.stateAt(date).Published, trusted)))
 }
 
-// doubtFetched adds the candidate that the keys in a helper's file go with the state. The population has rules for
-// that once it is told of the helper.
-func (im *inventoryImport) doubtFetched(row *hostRow) {
-	r, anchors := row.resolver, strings.Fields(row.cells["anchors"])
-	if !r.Fetched || im.Plan == nil || !strings.Contains(strings.ToLower(row.given["state"]), "lost") ||
-		row.given["anchor_refresh"] != "" || within(anchors, append(im.oldestKeys(), population.OtherKey)) {
-		return
-	}
-	if row.widen("unbound-anchor wrote its anchors, so they may be lost with its state (give anchor_refresh)") {
-		image := jsonText(im.guessImage(r, anchors, im.Observed))
-		row.candidates = append(slices.Clone(row.candidates),
-			"{updates: "+cmp.Or(r.Updates, host.Manual)+", anchors: "+image+"}")
+// noteFetched marks a row with a new key in a file that a helper wrote. That key may go with the state, which anybody
+// can later say is lost.
+func (im *inventoryImport) noteFetched(row *hostRow) {
+	if row.resolver.Fetched && im.Plan != nil && row.given["anchor_refresh"] == "" &&
+		!within(strings.Fields(row.cells["anchors"]), append(im.oldestKeys(), population.OtherKey)) {
+		row.cells.assume("anchor_refresh")
 	}
 }
 

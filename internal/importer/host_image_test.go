@@ -77,18 +77,19 @@ func TestAHelpersFileIsNotTakenForTheImage(t *testing.T) {
 		header = "; autotrust trust anchor file\n;;id: . 1\n"
 	)
 	for _, c := range []struct {
-		file    string
-		set     importer.Cells
-		updates string
+		file   string
+		set    importer.Cells
+		marked bool
 	}{
-		{header + keys, importer.Cells{"state": "lost"}, "opaque"},
-		{header + keys, importer.Cells{"state": "lost", "updates": "manual"}, "opaque"},
-		{header + keys, importer.Cells{"state": "lost", "anchor_refresh": "none"}, "manual"},
-		{header + keys, nil, "manual"},
-		{keys, importer.Cells{"state": "lost"}, "manual"},
+		{header + keys, importer.Cells{"state": "lost"}, true},
+		{header + keys, importer.Cells{"state": "kept", "updates": "manual"}, true},
+		{header + keys, nil, true},
+		{header + keys, importer.Cells{"state": "lost", "anchor_refresh": "none"}, false},
+		{header + ". DNSKEY $OLD ;;state=2 ;;lastchange=1\n", nil, false},
+		{keys, importer.Cells{"state": "lost"}, false},
 	} {
 		row := importArchive(t, config+c.file, func(o *importer.InventoryOptions) { o.Fields = c.set })["a"]
-		if row["updates"] != c.updates || strings.Contains(row["candidates"], "anchors") != (c.updates == "opaque") {
+		if strings.Contains(row["assumed"], "anchor_refresh") != c.marked {
 			t.Errorf("%swith %v gives %v", c.file, c.set, row)
 		}
 	}

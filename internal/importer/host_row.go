@@ -171,7 +171,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 			"if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
 	}
 	im.undateImage(row)
-	im.doubtFetched(row)
+	im.noteFetched(row)
 	switch {
 	case len(row.unsure) == 0 || r.State != nil:
 	case row.given["anchors"] == "":

@@ -38,6 +38,8 @@ var assumptions = []assumption{
 		"For %s the users are assumed from the volume of queries at the root. Give users where you know them."},
 	{"no-tcp", facts.AssumedNoTCP, false,
 		"For %s no TCP was seen after a truncated reply, so it may be blocked. Capture every site again, with TCP."},
+	{"anchor_refresh", facts.AssumedRefresh, false,
+		"For %s a helper wrote the anchors, so they are known only if the state is kept. Give anchor_refresh."},
 	// This one needs a reason, and naming the forwarder does not settle it.
 	{"path", facts.AssumedPath, true,
 		"For %s the way to the root is assumed, such as a forwarder's access rules or a single site. " +

@@ -24,6 +24,7 @@ func pack(rows []row) (Chunk, []byte) {
 		c.Earliest = earliestIn(columns)
 		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal) ||
 			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal) ||
+			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksHelper) ||
 			slices.ContainsFunc(columns[value.Source].Values, facts.IsCopy) &&
 				len(columns[value.AnchorRefresh].Values) > 0
 	})

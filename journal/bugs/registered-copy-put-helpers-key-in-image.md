@@ -8,6 +8,6 @@
 
 **Fix.** Any copy without a date gets the same rule, so a registered copy with a helper is derived too. If nobody has given the helper, the importer adds the candidate that the file's new keys go with the state.
 
-**Left open.** The importer needs `state: lost` from `--set` or `--owners` for that. If it is given later without `anchor_refresh`, the row says that there is no helper.
+**Afterwards.** That needed `state: lost` at the import, so [a mark replaced the candidate](later-lost-state-kept-a-helpers-key.md).
 
 **Tests.** `TestACopyWithoutADatePutsNoHelpersKeyIntoTheImage`, `TestAHelpersFileIsNotTakenForTheImage`.

@@ -25,9 +25,13 @@ const (
 	AssumedPath
 	assumedSoftware
 	AssumedNoTCP
+	AssumedRefresh
 )
 
 func listedIn(stored string) Assumed { return Assumed(wordsIn(value.Assumed, stored)) }
+
+// MarksHelper reports whether a stored list of assumptions says that a helper wrote the anchors.
+func MarksHelper(assumed string) bool { return listedIn(assumed)&AssumedRefresh != 0 }
 
 // StatedFields returns those of an importer's row that the user gave it. The bit value.FieldCount is the group's.
 func StatedFields(row *value.Row) value.FieldSet {
@@ -74,6 +78,9 @@ func (names Assumed) openIn(row *value.Row) Assumed {
 		if names&(1<<i) != 0 && row[field] != "" && (field != value.Updates || !leavesUpdatesUnsaid(row)) {
 			names &^= 1 << i
 		}
+	}
+	if row[value.AnchorRefresh] != "" {
+		names &^= AssumedRefresh
 	}
 	return names &^ (format2Undated | format2Logged | format2Signal |
 		assumedTCP | assumedEDNS | assumedSoftware)

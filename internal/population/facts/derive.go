@@ -62,7 +62,7 @@ func (r *Row) isSignal() bool {
 func IsCopy(source string) bool { return source == filesSource || source == configurationSource }
 
 func (r *Row) isCopyWithHelper() bool {
-	return IsCopy(r.Row[value.Source]) && r.Row[value.AnchorRefresh] != ""
+	return IsCopy(r.Row[value.Source]) && r.Row[value.AnchorRefresh] != "" || MarksHelper(r.Row[value.Assumed])
 }
 
 // A derivation is one resolver's row in the making.
@@ -128,6 +128,9 @@ func (w *World) Derive(r Record) Derived {
 	default: // Candidates that are drawn cannot be given the looks.
 		d.observe(nil)
 		d.row[value.Candidates] = ""
+	}
+	if d.assumed.openIn(&d.row)&AssumedRefresh != 0 && d.mayLoseState() {
+		d.setWays(nil) // Nothing says what its image holds, or when the helper brings the rest back.
 	}
 	d.row[value.Assumed] = d.storedAssumed()
 	return Derived{d.row, d.groupName(), stated, d.signalled, r.Facts.lastSetting()}

@@ -26,3 +26,31 @@ func TestACopyWithoutADatePutsNoHelpersKeyIntoTheImage(t *testing.T) {
 		}
 	}
 }
+
+func TestAHelpersFileIsInDoubtWheneverTheStateIsSaidToBeLost(t *testing.T) {
+	t.Parallel()
+	for _, seen := range []string{"", "150d"} {
+		const columns = "id,software,updates,restarts,anchors,source,assumed,observed_at,state\n"
+		copied := columns + "a,unbound,manual,185d,K1 K2,files,anchor_refresh," + seen + ","
+		const lost, earlier = "id,state\na,lost", "id,observed_at,state\na,140d,lost"
+		for _, c := range []struct {
+			rows    []string
+			unknown int64
+		}{
+			{[]string{copied + "lost"}, 1},
+			{[]string{copied, lost}, 1},
+			{[]string{copied + "kept", "id,observed_at,state\na,160d,lost"}, 1},
+			{[]string{"id\nb", copied, lost}, 1},
+			{[]string{"id,state\na,lost", copied}, 1},
+			{[]string{copied, earlier, "id,observed_at,state\na,190d,kept"}, 1},
+			{[]string{copied}, 0},
+			{[]string{copied, lost, "-" + lost}, 0},
+			{[]string{copied, lost, "id,anchor_refresh\na,none"}, 0},
+		} {
+			phases := phasesOf(t, after(t, c.rows[0], c.rows[1:]...))
+			if last := phases[len(phases)-1]; last.Unknown != c.unknown || last.Fails != 0 {
+				t.Errorf("after %q, %d are unknown and %d fail", c.rows, last.Unknown, last.Fails)
+			}
+		}
+	}
+}

@@ -107,19 +107,30 @@ func (h *history) staysBehind() bool {
 	})
 }
 
+// ever reports whether a way may, now or earlier, have had a value that passes a test.
+func (d *derivation) ever(way *value.Row, field int, test func(string) bool) bool {
+	held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
+	return anyOutcome(overlaid(&d.row, way, field), test) || slices.ContainsFunc(d.earlier, held)
+}
+
+func (d *derivation) losesState(way *value.Row) bool {
+	return d.ever(way, value.State, func(state string) bool { return state == lost })
+}
+
+// mayLoseState reports whether the row, or any of the candidates that it has been given, may ever do so.
+func (d *derivation) mayLoseState() bool {
+	ways, plain := waysIn(d.row[value.Candidates])
+	return !plain || slices.ContainsFunc(append(ways, value.Row{}), func(way value.Row) bool { return d.losesState(&way) })
+}
+
 // mayHoldHelpersKey reports whether some looks may show a key that a way loses at its next start. It must, now or
 // earlier, have lost its state and had a helper with a timer.
 func (d *derivation) mayHoldHelpersKey(way *value.Row, looks []Fact) bool {
-	ever := func(field int, test func(string) bool) bool {
-		held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
-		return anyOutcome(overlaid(&d.row, way, field), test) || slices.ContainsFunc(d.earlier, held)
-	}
 	hasTimer := func(refresh string) bool {
 		fields, _ := value.Split(nil, value.OpRecord, refresh)
 		return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
 	}
-	return ever(value.State, func(state string) bool { return state == lost }) && ever(value.AnchorRefresh, hasTimer) &&
-		slices.ContainsFunc(looks, d.mayCopyHelpersKey)
+	return d.losesState(way) && d.ever(way, value.AnchorRefresh, hasTimer) && slices.ContainsFunc(looks, d.mayCopyHelpersKey)
 }
 
 // mayCopyHelpersKey reports whether a copy without a date shows a new key. The simulator doubts only a dated one, and

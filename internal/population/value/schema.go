@@ -278,7 +278,7 @@ func newMendTerms() *Kind {
 
 // observed_at, seen_before and signal gave a row's source in format 2.
 var assumedField = wordList("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before",
-	"signal", "volume", "tcp", "edns", "path", "software", "no-tcp")
+	"signal", "volume", "tcp", "edns", "path", "software", "no-tcp", "anchor_refresh")
 
 // wordList is a list of some of the words, none of which may be drawn.
 func wordList(words ...string) *Kind {
