@@ -6,14 +6,13 @@
 
 **Cause.** The rule worked out the hold-down's beginning in advance, from the publication, the birth and one outage. Anything else that delayed it was missed.
 
-**Fix.** The resolver notes at its own first sighting whether the hold-down will end within the leeway of a takeover, on either side. An observation of a pending key does the same, and one of an accepted key clears it, as does a key added by hand. The working-out is gone. None of the 600 is false now.
+**Fix.** The resolver notes at its own first sighting whether the hold-down can end within a TTL of a takeover, on either side. At another hour it could have begun up to a TTL after the publication or a site's thaw, so that counts too. An observation of a pending key does the same, and one of an accepted key clears it, as does a key added by hand. The working-out is gone. None of the 600 is false now.
 
 **Rejected.**
 
 - A longer list of what can delay a key. A cache's failure can end in too many ways.
 - Asking the account when the resolver was first served. It keeps nothing from before the plan's start, so the start would change a verdict.
 - Noting the key and not the takeover. After a back-out, a later switch would then reach back into earlier phases.
-
-**Cost.** The leeway now counts from the sighting, which can be a TTL and a probe after the publication. With a TTL of two days, those below such a timer can be `unknown` after a wait of up to 37 days, where it was 34.
+- Two TTLs from the sighting, without the thaws. That was shorter and landed first, but counted a cache's delay twice. A sound wait of 35 days was then no `go` behind plain caches, as `TestNoGoRestsOnTheHourOfSmallPlainCachesInStep` showed.
 
 **Test.** `TestAHoldDownThatBeginsLateNeedsItsLeewayToo`.

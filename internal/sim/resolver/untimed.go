@@ -39,6 +39,8 @@ type hazard struct {
 	// leeway is set if the hazard is no fault, but the whole time for which those keys are published before that.
 	// It is how far from that their hold-down must end, if the hours of fetches are not to matter.
 	leeway int64
+	// arrivals has when they were published, and each later thaw of a site. A cache may lack them for a TTL more.
+	arrivals []int64
 	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
 	stale     bool
 	staleFrom int64
@@ -110,9 +112,18 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 	wait := w.slowest + rfc5011.AddHoldDown(last.TTL) + 2*last.TTL
 	pendingUntil := since + wait
 	if phase := w.phaseOf(set); since != keyset.Always && phase > 0 {
+		arrivals := []int64{since}
+		for _, site := range w.Sites {
+			for _, frozen := range site.Frozen {
+				if frozen.To > since {
+					arrivals = append(arrivals, frozen.To)
+				}
+			}
+		}
 		setbacks = append(setbacks, hazard{
 			Span: keyset.Span{From: since, To: set.From}, lingers: last.TTL, setsBack: signers(set), before: phase - 1,
-			published: since, takeover: set.From + w.fastest, leeway: w.slowest + 2*max(last.TTL, input.Hour),
+			published: since, takeover: set.From + w.fastest, leeway: w.slowest + max(last.TTL, 2*input.Hour),
+			arrivals: arrivals,
 		})
 	}
 	for _, span := range keyset.Merge(bad) {
@@ -423,11 +434,18 @@ func (r *Resolver) watchLeeway(keys keyset.Keys, began int64) {
 		return
 	}
 	for i := range r.World.hazards {
-		if h := &r.World.hazards[i]; h.leeway != 0 && h.setsBack&keys != 0 {
-			latest := h.To - r.profile.HoldDown(h.lingers)
-			if r.reached(began, latest-h.leeway+1) && !r.reached(began, latest+h.leeway) {
-				r.evidence.unsure.tight |= 1 << h.before
+		h := &r.World.hazards[i]
+		if h.leeway == 0 || h.setsBack&keys == 0 {
+			continue
+		}
+		due, latest := h.To-r.profile.HoldDown(h.lingers), began
+		for _, arrival := range h.arrivals {
+			if r.reached(began, arrival) {
+				latest = max(latest, arrival+h.lingers)
 			}
+		}
+		if r.reached(latest, due-h.leeway+1) && !r.reached(began, due+h.leeway) {
+			r.evidence.unsure.tight |= 1 << h.before
 		}
 	}
 }
