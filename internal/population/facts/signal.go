@@ -120,7 +120,8 @@ func (d *derivation) losesState(way *value.Row) bool {
 // mayLoseState reports whether the row, or any of the candidates that it has been given, may ever do so.
 func (d *derivation) mayLoseState() bool {
 	ways, plain := waysIn(d.row[value.Candidates])
-	return !plain || slices.ContainsFunc(append(ways, value.Row{}), func(way value.Row) bool { return d.losesState(&way) })
+	loses := func(way value.Row) bool { return d.losesState(&way) }
+	return !plain || slices.ContainsFunc(append(ways, value.Row{}), loses)
 }
 
 // mayHoldHelpersKey reports whether some looks may show a key that a way loses at its next start. It must, now or
@@ -130,7 +131,8 @@ func (d *derivation) mayHoldHelpersKey(way *value.Row, looks []Fact) bool {
 		fields, _ := value.Split(nil, value.OpRecord, refresh)
 		return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
 	}
-	return d.losesState(way) && d.ever(way, value.AnchorRefresh, hasTimer) && slices.ContainsFunc(looks, d.mayCopyHelpersKey)
+	return d.losesState(way) && d.ever(way, value.AnchorRefresh, hasTimer) &&
+		slices.ContainsFunc(looks, d.mayCopyHelpersKey)
 }
 
 // mayCopyHelpersKey reports whether a copy without a date shows a new key. The simulator doubts only a dated one, and
