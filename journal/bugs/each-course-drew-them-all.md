@@ -6,4 +6,6 @@
 
 **Cause.** A troupe drew the whole resolver to get one actor's behaviour. That is quadratic in the courses, and bounding a gap had made each dearer to draw. The first guess was that the new worst course floods the root, but the stacks were all in the drawing.
 
-**Fix.** A troupe keeps the resolver that it drew last, and its checkpoints share it. The case takes 2.8 processor seconds, of which the plain scheduler has 1.1. No result changes, so the comparison with that scheduler is the test.
+**Fix.** A troupe keeps the resolver that it drew last, and its checkpoints share it. The case takes 2.8 processor seconds, of which the plain scheduler has 1.1.
+
+**Tests.** `TestAResolverIsDrawnOnceForAllItsCourses`, and `TestACheckpointKeepsItsOwnCourse`, which fails if a drawing is reused under a checkpoint.

@@ -215,6 +215,40 @@ func TestRestartsGoOnAfterASingleOne(t *testing.T) {
 	compare(t, stage, seed)
 }
 
+// A resolver that is made again from its runner must still wait for the day on which it is sure of an early key.
+// Otherwise it is in no doubt after the switch, and a lottery with the most load lacks its flood.
+func TestARunnerKeepsTheDateOfAnUnsureKey(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2027-01-01
+end: 3d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {A: {algorithm: ED25519}, B: {algorithm: ED25519}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, udp_per_second: 1}]
+steps: [{id: publish, at: 1h, publish: [B]}, {id: switch, at: 2d, sign: [B]}]`)))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: early, count: 60, software: unbound, anchors: [A, B], restarts: [{every: 5h}]}`)))
+	for seed := range uint64(3) {
+		stage := stageOf(p, people, seed)
+		stage.Threads, stage.Room = 1, 1<<26
+		stage.Lottery = load.Lottery{Number: 1, Most: true}
+		if !compare(t, stage, seed).Dropped() {
+			t.Error("nothing is dropped")
+		}
+	}
+}
+
+// All the courses of a resolver share one drawing of it, into which their checkpoints point. With ample room the
+// troupe keeps many of those, and none may be played on as another resolver.
+func TestACheckpointKeepsItsOwnCourse(t *testing.T) {
+	const seed = 3
+	p, people := populationtest.Changing(seed, 24).Recent().Flooded(seed).Load(t)
+	stage := stageOf(p, people, seed)
+	stage.Threads, stage.Room = 1, 1<<28
+	stage.Lottery = load.Lottery{Number: 1, Most: true}
+	compare(t, stage, seed)
+}
+
 func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 	t.Helper()
 	root := stage.Root

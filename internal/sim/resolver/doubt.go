@@ -179,6 +179,3 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		}
 	}
 }
-
-// mayComeIntoDoubt reports whether it is in doubt, or any fetch could put it there.
-func (r *Resolver) mayComeIntoDoubt() bool { return r.inDoubt() || r.evidence.unsure.keys() != 0 }

@@ -125,7 +125,7 @@ func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 func (r *Resolver) Pack(u *Runner, c *Class, s *Shape, now, until int64) bool {
 	t, b := &r.Timers, r.behaviour
 	silent := !r.life.on && len(r.Upstreams) == 0
-	if !silent && (!r.runs() || r.Shares.Lottery.Most && r.mayComeIntoDoubt()) {
+	if !silent && (!r.runs() || r.Shares.Lottery.Most && r.inDoubt()) {
 		return false
 	}
 	for kind := range Fetches {

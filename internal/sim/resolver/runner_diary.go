@@ -15,7 +15,7 @@ type diary struct {
 	// These are its clock's.
 	origin, driftPPB int32
 	anchors          rfc5011.Times
-	// dates holds those that are set, in their order, if whole is. No event of a Runner changes them.
+	// dates holds the seconds of those that are set, in their order, if whole is. No event of a Runner changes them.
 	dates [3]moment
 	whole bool
 }
@@ -27,7 +27,7 @@ func (r *Resolver) packDiary(d *diary, c *Class, s *Shape, now int64) bool {
 	d.origin, d.driftPPB = int32(r.clock.origin), int32(r.clock.driftPPB)
 	d.whole = len(r.mends) == 0 && r.clock.jump == 0 && bits.OnesCount32(uint32(s.dated)) <= len(d.dates)
 	for i, rest := 0, s.dated; rest != 0 && d.whole; i, rest = i+1, rest&(rest-1) {
-		d.dates[i] = min(momentOf(*r.first(rest)), never-1)
+		d.dates[i] = min(momentOf(r.firstSecond(rest)), never-1)
 	}
 	return int64(d.origin) == r.clock.origin && d.note(&r.store, c, now)
 }
@@ -39,7 +39,7 @@ func (r *Resolver) unpackTimes(d *diary) {
 
 func (r *Resolver) unpackDates(d *diary, s *Shape) {
 	for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
-		*r.first(rest) = int64(d.dates[i])
+		r.setFirstSecond(rest, int64(d.dates[i]))
 	}
 }
 

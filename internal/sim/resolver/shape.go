@@ -64,6 +64,14 @@ func (s *State) firstSecond(of dateSet) int64 {
 	return *s.first(of)
 }
 
+// setFirstSecond makes it stand for another.
+func (s *State) setFirstSecond(of dateSet, second int64) {
+	if of&(1<<whensInState-1) != 0 {
+		second = int64(whenAt(second))
+	}
+	*s.first(of) = second
+}
+
 // In a Shape, each date that is set is one of these. No rule would ever work one of them out.
 const (
 	passed = keyset.Always / 2
