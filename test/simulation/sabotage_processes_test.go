@@ -37,17 +37,15 @@ var processBugs = []struct {
 	{inRepeats, bug{name: "count a repeated result", caughtAs: countedTwice}},
 	{inRepeats, bug{name: "hand the leader a repeated result", caughtAs: countedTwice}},
 	{inRepeats, bug{
-		name: "hear a troupe's repeated answer", file: "cluster/dispatch/round.go", from: "if !r.Poll {",
-		to: "if r.Poll {\np.actions.Part = append(p.actions.Part, Part[R]{r.id, result})\n} else {", caughtAs: countedTwice,
+		name: "hear a troupe's answer twice", file: "cluster/crew/company.go", from: "c.learn(x, answers)",
+		to: "answers = append(answers, answers[0])", caughtAs: countedTwice,
 	}},
 	{"-run TwoWorkersHold", bug{name: "count a range that two workers hold twice", caughtAs: countedTwice}},
 	{"-run TroupesAreCastTwice", bug{
-		name: "hear a troupe that was given up", file: "cluster/coordinator/seating.go",
-		from: "strangers++", to: "", caughtAs: countedTwice,
-		also: &bug{
-			file: "cluster/worker/troupes.go", from: "order.Seats != nil &&", to: "false &&",
-			also: &bug{file: "cluster/worker/troupes.go", from: "assign.Play.Seated[node.Instance] == 0", to: "false"},
-		},
+		name: "keep a troupe that was given up", file: "cluster/crew/company.go",
+		from: "c.vacant = append(c.vacant, s.Shards)", to: "c.vacant = append(c.vacant, s.Shards, s.Shards)",
+		caughtAs: countedTwice,
+		also:     &bug{file: "cluster/crew/deal.go", from: "dispatch.JoinRanges(c.vacant)", to: "[]dispatch.Range(c.vacant)"},
 	}},
 	{inApprovals, bug{name: "count one's own approval", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "count the approval of another reason", caughtAs: "step of .* must be refused"}},

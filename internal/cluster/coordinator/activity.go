@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -28,17 +29,7 @@ func (c *Coordinator) Activities() (activities []Activity) {
 		a := Activity{Charge: charge, Unstaffed: unstaffed, Stranded: stranded}
 		if led := c.leading[charge.Name]; led != nil {
 			a.Headway, a.Crew = led.headway(), c.crew(fmt.Sprint(led.inputs), true)
-			for _, round := range c.rounds {
-				switch {
-				case round.order.Inputs != led.inputs:
-				case round.order.Task != nil:
-					a.Round = round.order.Task.String()
-				case round.order.Whole != nil:
-					a.Round = "whole run"
-				case round.order.Play != nil && !dismisses(round.order.Play):
-					a.Round = "overload"
-				}
-			}
+			c.describeWork(&a, led)
 		}
 		activities = append(activities, a)
 	}
@@ -72,5 +63,26 @@ func (c *Coordinator) relayedCrews() map[string]link.Crew {
 	return crews
 }
 
-// dismisses reports whether an order only ends a play, which is over by then.
-func dismisses(order *link.Play) bool { return order.Casting == nil && order.Cue == nil }
+// describeWork names the round or play that is under way, and counts a play's crews. The lock is held.
+func (c *Coordinator) describeWork(a *Activity, led *ledRun) {
+	var crews link.Crew
+	for _, worker := range c.liveWorkers {
+		if slices.ContainsFunc(c.plays, func(p *ledPlay) bool {
+			return p.led == led && slices.Contains(p.crew, worker.Instance)
+		}) {
+			a.Round, crews = "overload", link.Crew{Workers: crews.Workers + 1, Threads: crews.Threads + worker.Threads}
+		}
+	}
+	if crews.Threads > a.Threads {
+		a.Crew = crews
+	}
+	for _, round := range c.rounds {
+		switch {
+		case round.order.Inputs != led.inputs:
+		case round.order.Task != nil:
+			a.Round = round.order.Task.String()
+		case round.order.Whole != nil:
+			a.Round = "whole run"
+		}
+	}
+}

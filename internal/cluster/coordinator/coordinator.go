@@ -17,20 +17,19 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // Config describes a coordinator. Log and Metrics may be nil, and so may Dial without Peers.
@@ -57,11 +56,11 @@ type Coordinator struct {
 	blobs    *blobs
 	jobs     *jobs.Cache
 	outcomes *outcomes
-	// checkpoints holds the items of all shelves, whoever has led their runs.
-	checkpoints atomic.Pointer[memo.Memo[engine.Key, []byte]]
-	metrics     metrics
-	tasks       sync.WaitGroup // what Run has started
-	turns       sync.Map       // from a turn to a channel that closes when it is over
+	// shelved holds the items of all shelves, whoever has led their runs.
+	shelved *store.Store
+	metrics metrics
+	tasks   sync.WaitGroup // what Run has started
+	turns   sync.Map       // from a turn to a channel that closes when it is over
 
 	mu       sync.Mutex // guards the rest
 	machine  *lead.Machine
@@ -71,6 +70,10 @@ type Coordinator struct {
 	lastUp   map[string]sighting  // the workers of the whole cluster, by name
 	awaited  map[string]time.Time // since when, by the name of a worker that has not been up since
 	rounds   map[dispatch.RoundID]*openRound
+	plays    []*ledPlay
+	routes   map[string]*member // by the instance of a worker; nil once it may be out of date
+	speeds   speeds
+	began    time.Time
 	idle     int // ticks without a round
 	resting  bool
 	leading  map[string]*ledRun
@@ -86,6 +89,10 @@ func New(config Config) (*Coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
+	shelved, err := store.Open(filepath.Join(config.Dir, "shelf"), shelfDiskBudget, log)
+	if err != nil {
+		return nil, err
+	}
 	blobs := newBlobs(config.Journal)
 	c := &Coordinator{
 		config: config,
@@ -96,6 +103,9 @@ func New(config Config) (*Coordinator, error) {
 		blobs:    blobs,
 		jobs:     jobs.NewCache(blobs),
 		outcomes: outcomes,
+		shelved:  shelved,
+		speeds:   speeds{},
+		began:    time.Now(),
 		machine:  lead.New(config.Name, jobs.Model, len(config.Peers)),
 		pool:     dispatch.NewPool[*link.Answer](),
 		members:  map[dispatch.MemberID]*member{},
@@ -107,7 +117,6 @@ func New(config Config) (*Coordinator, error) {
 		peers:    config.Peers,
 		leading:  map[string]*ledRun{},
 	}
-	c.checkpoints.Store(newCheckpoints())
 	c.machine.OnlyAwaited = config.Embedded
 	c.measure(config.Metrics)
 	return c, nil
@@ -116,6 +125,7 @@ func New(config Config) (*Coordinator, error) {
 // Run leads runs and relays for the peers until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.outcomes.disk.Close()
+	defer c.shelved.Close()
 	defer c.tasks.Wait()
 	c.mu.Lock()
 	c.running = ctx

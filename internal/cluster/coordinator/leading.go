@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,10 +41,6 @@ type ledRun struct {
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
 	outlook atomic.Pointer[jobs.Headway]
-	// cramped is set once memory has run out after it hasCast a play.
-	hasCast, cramped atomic.Bool
-	// shelved holds the latest item for each key that it has put on its shelf.
-	shelved sync.Map
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {
@@ -58,8 +53,11 @@ func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {
 // untilDisplaced returns a context that also ends when the run is displaced.
 func (led *ledRun) untilDisplaced(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(led.displaced, cancel)
-	return ctx, cancel
+	stop := context.AfterFunc(led.displaced, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 func (led *ledRun) fraction() float64 { return math.Float64frombits(led.progress.Load()) }
@@ -103,7 +101,7 @@ func (c *Coordinator) Computing() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, led := range c.leading {
-		if led.alone.now.Load() || c.pool.Threads(false) > 0 {
+		if led.alone.now() || c.pool.Threads(false) > 0 {
 			return c.machine.InTouch()
 		}
 	}
@@ -199,7 +197,7 @@ func (c *Coordinator) seal(ctx context.Context, sealing journal.Sealing) (journa
 
 // distrust forgets the outcomes of a run that an alarm has stopped, or they would stop the next run too.
 func (c *Coordinator) distrust(run journal.Run) {
-	c.checkpoints.Store(newCheckpoints())
+	c.shelved.Clear()
 	for _, phase := range run.Phases {
 		c.outcomes.discard(phase.Key)
 	}

@@ -26,15 +26,13 @@ type member struct {
 	status link.Status
 	silent int    // ticks
 	task   string // the key of the last one that it was sent
+	// hangUp ends heard, and with it the calls that pass through the member.
+	heard  context.Context
+	hangUp context.CancelFunc
 }
 
 // assign leaves out a task that the member has just been sent, since its shares can take megabytes.
-// A worker's cue need not say who else is seated.
 func (m *member) assign(a *link.Assign) {
-	if a.Play != nil && a.Play.Cue != nil && !m.peer {
-		a.Play = new(*a.Play)
-		a.Play.Seated = nil
-	}
 	if a.Key == m.task {
 		a.Task, a.Blobs = nil, nil
 	}
@@ -63,6 +61,8 @@ func (c *Coordinator) serve(ctx context.Context, l *link.Link, peer bool) {
 		return
 	}
 	m := &member{link: l, peer: peer}
+	m.heard, m.hangUp = context.WithCancel(context.Background())
+	l.AnswerCalls(c.answerWorker)
 	c.changePool(func() { c.join(m, hello.Status) })
 	for err == nil {
 		var message link.Message
@@ -83,15 +83,12 @@ func (c *Coordinator) join(m *member, status *link.Status) {
 		c.log.Warn("a node of another release gets no work", "peer", status.Name, "reason", mismatch)
 	}
 	m.id, m.status = c.pool.Join(usableThreads(status), m.peer, status.Held), *status
-	c.members[m.id] = m
+	c.members[m.id], c.routes = m, nil
 	c.hear(m)
 	c.machine.SetStaff(c.staff())
 	hello := c.heartbeat(m)
 	hello.Hello = &c.node
 	m.link.Send(hello)
-	if m.peer {
-		c.brief(m)
-	}
 }
 
 func usableThreads(status *link.Status) int {
@@ -102,7 +99,7 @@ func usableThreads(status *link.Status) int {
 }
 
 func (c *Coordinator) update(m *member, status *link.Status) {
-	m.status = *status
+	m.status, c.routes = *status, nil
 	c.hear(m)
 	c.pool.Update(m.id, usableThreads(status), status.Held)
 }
@@ -123,6 +120,7 @@ func (c *Coordinator) hear(m *member) {
 
 func (c *Coordinator) leave(m *member) {
 	delete(c.members, m.id)
+	c.routes = nil
 	c.pool.Leave(m.id)
 	if !m.peer {
 		c.departed[m.status.Name] = sighting{m.status.Node, time.Now()}
@@ -190,6 +188,9 @@ func (c *Coordinator) checkMembers(tick int, counts bool) {
 			m.link.Send(beat)
 		}
 		if m.link.Heard() {
+			if m.silent >= dispatch.Silence {
+				c.routes = nil
+			}
 			m.silent = 0
 			c.hear(m)
 		} else if counts && own%slower == 0 {
@@ -216,6 +217,8 @@ func (c *Coordinator) missed(m *member) {
 	switch m.silent {
 	case dispatch.Silence:
 		c.log.Warn("a node has fallen silent", "peer", m.status.Name)
+		m.hangUp()
+		c.routes = nil
 	case link.DeadTicks:
 		m.link.Close()
 	}

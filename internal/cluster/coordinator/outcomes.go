@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -45,6 +46,17 @@ func (o *outcomes) get(key string) (journal.Seal, bool) {
 		return seal, nil
 	})
 	return seal, err == nil
+}
+
+// outcome asks the peers for one that this coordinator lacks.
+func (c *Coordinator) outcome(ctx context.Context, key string) (journal.Seal, bool) {
+	if seal, found := c.outcomes.get(key); found {
+		return seal, true
+	}
+	for _, data := range c.askPeers(ctx, []engine.Key{diskKey(key)}) {
+		c.outcomes.learn(data)
+	}
+	return c.outcomes.get(key)
 }
 
 // put keeps an outcome, and returns it in the form that learn takes.

@@ -20,7 +20,7 @@ func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase i
 	if err != nil {
 		return nil, err
 	}
-	if seal, found := c.outcomes.get(job.PhaseKey(phase).String()); found && journal.Hash(seal.Shares) == hash {
+	if seal, found := c.outcome(ctx, job.PhaseKey(phase).String()); found && journal.Hash(seal.Shares) == hash {
 		return seal.Shares, nil
 	}
 	shares, err := c.allShares(ctx, job, inputs)
@@ -62,7 +62,7 @@ func (c *Coordinator) allShares(ctx context.Context, job *engine.Job, inputs jou
 // sealedShares returns the shares with these hashes, up to the first that neither this coordinator nor the journal has.
 func (c *Coordinator) sealedShares(ctx context.Context, job *engine.Job, hashes []string) (shares []engine.Shares) {
 	for phase, hash := range hashes[:min(len(hashes), job.Phases())] {
-		seal, found := c.outcomes.get(job.PhaseKey(phase).String())
+		seal, found := c.outcome(ctx, job.PhaseKey(phase).String())
 		if !found || seal.SharesHash != hash {
 			seal.Shares, found = storedShares(ctx, c.config.Journal, hash)
 		}
@@ -107,7 +107,6 @@ func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 	var order link.Order
 	for _, key := range keys {
 		if sum, ok := parseKey(key); ok {
-			c.outcomes.discard(key)
 			order.Discard = append(order.Discard, engine.Key(sum))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -55,9 +56,6 @@ func (c *Coordinator) withinBudget(
 	if errors.Is(err, memory.ErrTooLarge) && c.forgetLatest(run.Name) { // The workers may have room for it.
 		err = c.config.Memory.Do(ctx, job, 1, compute)
 	}
-	if errors.Is(err, memory.ErrTooLarge) && led.hasCast.Load() && !led.cramped.Swap(true) {
-		err = c.config.Memory.Do(ctx, job, 1, compute)
-	}
 	return seals, err
 }
 
@@ -91,8 +89,12 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Compu
 	for i := range job.Phases() {
 		key := job.PhaseKey(i).String()
 		seal, ok := c.outcomes.get(key)
-		if !ok && i < len(run.Phases) && run.Phases[i].Seal != nil && run.Phases[i].Key == key {
+		sealed := i < len(run.Phases) && run.Phases[i].Seal != nil && run.Phases[i].Key == key
+		if !ok && sealed {
 			seal, ok = c.outcomes.restore(ctx, c.config.Journal, i, run.Phases[i])
+		}
+		if !ok && (sealed || run.Name == "") {
+			seal, ok = c.outcome(ctx, key)
 		}
 		if !ok {
 			break
@@ -113,7 +115,8 @@ func (c *Coordinator) rehearse(
 		c.leaveOff(ctx, run.Inputs, err)
 		return nil, err
 	}
-	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), Shelf: shelf{c, run.Name, led}}
+	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals)}
+	rehearsal.Shelf = shelf{c, run.Name, job.PhaseKey(job.Phases() - 1)}
 	defer func() { c.leaveOff(ctx, run.Inputs, err) }()
 	if run.KeepsRecords() && run.Name != "" {
 		polls, interims := newPolls(), newInterims()
@@ -170,39 +173,39 @@ func (c *Coordinator) drive(
 	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
 ) ([]report.Phase, []engine.Shares, error) {
 	order := c.orderFor(ctx, run)
-	meter := link.Meter{Tell: led.advance}
-	rounds, stop := led.untilDisplaced(ctx)
-	defer stop()
+	meter := &link.Meter{Tell: led.advance}
 	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.Advance
-	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) {
+	var briefed atomic.Bool
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		led.alone.end()
 		defer led.alone.begin()
-		result, err := c.round(rounds, run.Name, order, task, meter.Round)
-		order.Blobs = nil
-		return result, err
+		ctx, stop := led.untilDisplaced(ctx)
+		defer stop()
+		order, err := order.For(task)
+		if err != nil {
+			return nil, err
+		}
+		if briefed.Swap(true) {
+			order.Blobs = nil
+		}
+		return c.round(ctx, order, meter.Round)
 	}
 	c.buildOnLatest(ctx, run, rehearsal)
-	rehearsal.Cramped = led.cramped.Load()
-	rehearsal.Cast = func(casting engine.Casting) engine.Company {
-		led.hasCast.Store(true)
-		return c.cast(led, rehearsal.Job, order, casting)
+	shards := rehearsal.Job.Shards()
+	rehearsal.Abreast = func(sure bool) int { return c.abreast(order, shards, sure) }
+	rehearsal.Play = func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
+		led.alone.end()
+		defer led.alone.begin()
+		return c.play(ctx, &ledPlay{led: led, order: order, shards: shards}, play, audience)
 	}
-	const seldom = 30
-	rehearsal.Due = newInterval(time.Second/2, seldom).isOver
 	led.alone.begin()
 	defer led.alone.end()
 	return rehearsal.Run(ctx)
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.
-func (c *Coordinator) round(
-	ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64),
-) (*engine.Result, error) {
-	order, err := order.For(task)
-	if err != nil {
-		return nil, err
-	}
-	shards, began := dispatch.Range(task.Shards()), time.Now()
+func (c *Coordinator) round(ctx context.Context, order link.Order, progress func(float64)) (*engine.Result, error) {
+	shards, began := dispatch.Range(order.Task.Shards()), time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sum := link.NewSum(ctx)
@@ -213,11 +216,12 @@ func (c *Coordinator) round(
 		return nil, err
 	}
 	progress(1)
+	c.learnSpeeds(answer.Paces)
 	shared := time.Now()
 	result, err := sum.Result()
 	took := time.Since(began)
-	c.log.Log(ctx, roundLevel(order, took), "finished a round", "run", run, "task", task.String(), "took", took,
-		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
+	c.log.Log(ctx, roundLevel(order, took), "finished a round", "run", order.Claim.Run, "task", order.Task.String(),
+		"took", took, "merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
 		"task_bytes", len(order.Task.Packed))
 	return result, err
 }

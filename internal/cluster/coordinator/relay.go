@@ -33,6 +33,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		if err != nil {
 			return
 		}
+		l.AnswerCalls(c.answerPeer)
 		l.Send(link.Message{Status: c.status()})
 		err = attendant.Attend(ctx, l)
 		pause := journalPause
@@ -50,7 +51,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	began, sum := time.Now(), newMerger(ctx, &assign.Order)
+	began, sum := time.Now(), link.NewSum(ctx)
 	var parts []*link.Answer
 	merged := 0
 	answer, err := c.share(ctx, work{
@@ -83,20 +84,8 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 	}
 	c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
 		"merging", time.Since(shared), "parts", merged, "bytes", answer.Bytes(), "bytes_out", total.Bytes())
+	total.Paces = answer.Paces
 	return total, nil
-}
-
-// A merger makes one answer of many.
-type merger interface {
-	Add(*link.Answer)
-	Merged() (*link.Answer, error)
-}
-
-func newMerger(ctx context.Context, order *link.Order) merger {
-	if order.Play != nil {
-		return link.NewHearing()
-	}
-	return link.NewSum(ctx)
 }
 
 func (c *Coordinator) status() *link.Status {
@@ -121,7 +110,7 @@ func (c *Coordinator) fromLeader(m link.Message) {
 	case m.Release != nil:
 		c.release(*m.Release, false)
 	case m.Checkpoint != nil:
-		c.keepCheckpoint(m.Checkpoint)
+		c.shelve(m.Checkpoint)
 	case m.Learn != nil:
 		c.outcomes.learn(m.Learn)
 	}

@@ -57,7 +57,7 @@ func (c *Coordinator) changePool(event func()) {
 // share has an order carried out once for each shard, however long it takes to find workers.
 func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	for _, key := range w.order.Discard {
-		c.outcomes.discard(key.String())
+		c.discard(key)
 	}
 	began := time.Now()
 	round := &openRound{work: w, done: make(chan dispatch.Done[*link.Answer], 1)}
@@ -68,8 +68,8 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		}
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
-			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(), Patient: w.order.Play != nil,
-			Seated: c.seated(w), PerThread: round.order.PerThread, Whole: w.order.Whole != nil,
+			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(),
+			PerThread: round.order.PerThread, Whole: w.order.Whole != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})
@@ -78,9 +78,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		if err := done.Err(); err != nil {
 			return nil, workersError{err}
 		}
-		if w.order.Play == nil { // A whole play counts as one round.
-			c.metrics.rounds.Observe(time.Since(began).Seconds())
-		}
+		c.metrics.rounds.Observe(time.Since(began).Seconds())
 		return new(link.Answer).Join(done.Parts...), nil
 	case <-ctx.Done():
 		c.changePool(func() {

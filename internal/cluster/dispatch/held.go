@@ -60,7 +60,8 @@ func (p *Pool[R]) welcome() {
 	p.repair()
 }
 
-func (p *Pool[R]) regrouping() bool {
+// Regrouping reports whether the workers of a lost relay are still awaited.
+func (p *Pool[R]) Regrouping() bool {
 	return p.now < p.regroupTill && p.Threads(false) < p.regroupThreads
 }
 

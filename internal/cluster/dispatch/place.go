@@ -120,7 +120,7 @@ func (p *Pool[R]) reassign(r *round[R]) {
 	for _, pc := range stranded() {
 		p.giveToHolders(pc)
 	}
-	if p.regrouping() && !p.canSpareTheLost(r) {
+	if p.Regrouping() && !p.canSpareTheLost(r) {
 		return
 	}
 	for _, pc := range stranded() {
@@ -152,7 +152,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 			return
 		}
 		p.end(r, nil)
-	case p.regrouping(), slices.ContainsFunc(p.rounds, func(other *round[R]) bool {
+	case p.Regrouping(), slices.ContainsFunc(p.rounds, func(other *round[R]) bool {
 		return other.Priority < r.Priority
 	}):
 		r.progress = p.now // Nobody is slow who is only waiting.

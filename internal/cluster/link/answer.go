@@ -10,21 +10,25 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// Answer holds a Task's results, verdict blocks by shard, or a Play's seats. Nobody changes one.
+// Answer holds a Task's results, verdict blocks by shard, or news of a play. Nobody changes one.
 type Answer struct {
 	// Results are encoded, and for disjoint ranges.
 	Results [][]byte
 	Blocks  map[int][]byte
 	// Rehearsed is that of a Whole.
 	Rehearsed Rehearsed
-	Seats     []Seat
-	// Told holds the seats' answers to a cue. Each is an encoded troupe.Answer, for one seat or several.
-	Told [][]byte
+	// Paces is of those who computed the results.
+	Paces  []Pace
+	Report *Report
+	// Stored answers a Fetch.
+	Stored map[engine.Key][]byte
+	// Told is an encoded troupe.Answer.
+	Told []byte
 }
 
-// Bytes returns the size of the results, and of what is told.
+// Bytes returns the size of the results.
 func (a *Answer) Bytes() (size int) {
-	for _, result := range slices.Concat(a.Results, a.Told) {
+	for _, result := range a.Results {
 		size += len(result)
 	}
 	return size
@@ -35,8 +39,7 @@ func (a *Answer) Join(others ...*Answer) *Answer {
 	all := &Answer{Blocks: map[int][]byte{}}
 	for _, part := range append([]*Answer{a}, others...) {
 		all.Results = append(all.Results, part.Results...)
-		all.Seats = append(all.Seats, part.Seats...)
-		all.Told = append(all.Told, part.Told...)
+		all.Paces = append(all.Paces, part.Paces...)
 		maps.Copy(all.Blocks, part.Blocks)
 		if part.Rehearsed.Phases != nil {
 			all.Rehearsed = part.Rehearsed

@@ -13,6 +13,8 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
 )
 
 // ErrClosed is returned by a link that was closed at this end, or at either end of a Pipe.
@@ -28,6 +30,13 @@ type Link struct {
 	received atomic.Int64
 	closed   context.Context
 	close    context.CancelCauseFunc
+	calls    calls
+}
+
+func newLink(in, out *queue, heard *atomic.Bool) *Link {
+	l := &Link{in: in, out: out, heard: heard}
+	l.calls.made, l.calls.taken = map[dispatch.Ticket]chan *Return{}, map[dispatch.Ticket]context.CancelFunc{}
+	return l
 }
 
 // Pipe returns the two ends of a link within one process.
@@ -35,14 +44,16 @@ func Pipe() (*Link, *Link) {
 	closed, closeBoth := context.WithCancelCause(context.Background())
 	up, down := newQueue(), newQueue()
 	end := func(in, out *queue) *Link {
-		return &Link{in: in, out: out, heard: &in.stirred, closed: closed, close: closeBoth}
+		l := newLink(in, out, &in.stirred)
+		l.closed, l.close = closed, closeBoth
+		return l
 	}
 	return end(up, down), end(down, up)
 }
 
 // Over returns a link that owns a byte stream.
 func Over(stream io.ReadWriteCloser) *Link {
-	l := &Link{in: newQueue(), out: newQueue(), heard: new(atomic.Bool)}
+	l := newLink(newQueue(), newQueue(), new(atomic.Bool))
 	l.closed, l.close = context.WithCancelCause(context.Background())
 	context.AfterFunc(l.closed, func() { _ = stream.Close() })
 	go func() { l.close(l.read(stream)) }()
@@ -57,8 +68,14 @@ func (l *Link) Send(m Message) {
 	}
 }
 
-// Receive waits for the next message, or for the link to end.
-func (l *Link) Receive() (Message, error) { return l.in.pop(l.closed) }
+// Receive waits for the next message that belongs to no call, or for the link to end.
+func (l *Link) Receive() (Message, error) {
+	for {
+		if m, err := l.in.pop(l.closed); err != nil || !l.takeCall(&m) {
+			return m, err
+		}
+	}
+}
 
 // Heard reports whether anything has arrived since the last call, even part of a large message.
 func (l *Link) Heard() bool { return l.heard.Swap(false) }
@@ -81,14 +98,17 @@ func (l *Link) read(stream io.Reader) error {
 }
 
 func (l *Link) write(stream io.Writer) error {
-	buffer := bufio.NewWriter(stream)
+	buffer := bufio.NewWriterSize(stream, 16<<10)
 	encoder := gob.NewEncoder(buffer)
 	for {
 		m, err := l.out.pop(l.closed)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(encoder.Encode(&m), buffer.Flush()); err != nil {
+		for more := true; more && err == nil; m, more = l.out.take() {
+			err = encoder.Encode(&m)
+		}
+		if err := errors.Join(err, buffer.Flush()); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,11 @@ type Message struct {
 	Want      string                  // the hash of a plan, manifest or chunk
 	Begun     map[dispatch.Ticket]int // shards of each assignment under way
 
+	// Either way.
+	Call   *Call
+	Return *Return
+	HangUp dispatch.Ticket
+
 	// From a coordinator.
 	Hello *Node // its first message
 	Rest  bool  // until the next message without it, ticks are RestFactor times as long
@@ -45,8 +50,10 @@ type Message struct {
 
 // Checkpoint is an item of an engine.Shelf.
 type Checkpoint struct {
-	Key  engine.Key
-	Data []byte
+	Key engine.Key
+	// Owner is the key of the phase with which it is discarded.
+	Owner engine.Key
+	Data  []byte
 }
 
 // Status opens every link. A peer repeats it as its heartbeat, and a worker when it changes.
@@ -79,6 +86,9 @@ type Node struct {
 	// Coordinator and Up are filled in by the coordinator that looks after a worker.
 	Coordinator string `json:"coordinator"`
 	Up          bool   `json:"up"`
+	// Conducts holds the keys of the plays that a worker conducts, and Plays counts those in which it has a troupe.
+	Conducts []string `json:"-"`
+	Plays    int      `json:"-"`
 }
 
 // Mismatch says why a node cannot work with this release's, or returns "".
@@ -92,7 +102,7 @@ func (n Node) Mismatch() string {
 	return ""
 }
 
-// Order says what to do for some shards. One of Task, Collect, Discard, Rebuild and Play is set.
+// Order says what to do for some shards. One of Task, Collect, Discard and Rebuild is set, or else it is for a play.
 type Order struct {
 	Inputs   journal.Inputs
 	Priority dispatch.Priority
@@ -116,7 +126,12 @@ type Order struct {
 	Discard []engine.Key
 	Rebuild *Rebuild
 	Whole   *Whole
-	Play    *Play
+	// These come only in calls. Renew and Dismiss are the ID of a Seat.
+	Brief          *Brief
+	Cue            *Cue
+	Renew, Dismiss uint64
+	// Fetch asks a coordinator for the items of shelves, or the outcomes, that it has stored.
+	Fetch []engine.Key
 }
 
 // For returns the order for one of its rehearsal's tasks.
@@ -125,6 +140,9 @@ func (o Order) For(task *engine.Task) (Order, error) {
 	o.Task, o.Key = packed, journal.Hash(fmt.Append(nil, o.Inputs, journal.Hash(packed.Packed)))[:32]
 	return o, err
 }
+
+// Polls reports whether the order goes to everybody, and makes do with whoever answers.
+func (o Order) Polls() bool { return o.Collect != nil || o.Discard != nil }
 
 // Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.
 type Rebuild struct {

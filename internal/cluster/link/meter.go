@@ -1,6 +1,7 @@
 package link
 
 import (
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -16,6 +17,7 @@ var partOf = map[engine.Stage]float64{
 type Meter struct {
 	// Tell is given each new fraction.
 	Tell func(float64)
+	mu   sync.Mutex
 	// stage began at the fraction from.
 	stage          engine.Stage
 	from, fraction float64
@@ -24,6 +26,8 @@ type Meter struct {
 
 // Advance takes the share of a stage that the leader has done.
 func (m *Meter) Advance(stage engine.Stage, share float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if stage != m.stage {
 		m.stage, m.from = stage, m.fraction
 	}
@@ -36,6 +40,8 @@ func (m *Meter) Advance(stage engine.Stage, share float64) {
 
 // Round takes the share of a round that is done. Only that of the records is a stage by itself.
 func (m *Meter) Round(share float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.stage == engine.Judging {
 		m.raise(share)
 	}

@@ -1,54 +1,77 @@
 package link
 
 import (
+	"fmt"
 	"time"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// Play is an order for the troupes of one. With neither a Casting nor a Cue, it dismisses them.
-type Play struct {
-	// Began is by its leader's clock, in nanoseconds since 1970.
-	Began int64
-	// ID is drawn by the leader.
-	ID string
-	// Casting asks for seats, whose troupes are made at their first cue. The assigned range counts the shards that are
-	// Vacant. A thread gets PerThread of them before a further worker gets any.
-	Casting   *engine.Casting
-	Vacant    []dispatch.Range
-	PerThread int
-	// Seated counts the shards that each worker has already, by its Instance.
-	Seated map[string]int
-	// Cue is a packed troupe.Cue for those workers. If Seats is set too, the seats that it does not list are given up.
-	Cue   []byte
-	Seats []uint64
+// A Brief asks a worker to conduct a play, or to go on with that. A leader sends the next as soon as it has the
+// Report, and a conductor that gets none for some seconds gives up.
+type Brief struct {
+	// Key names the play, however far it has come. Began is by the leader's clock, and lines plays up for memory.
+	Key   string
+	Began time.Time
+	// Play is the packed engine.Play. Without it, a worker that is not conducting it answers ErrGone.
+	Play []byte
+	// Hired holds workers to add to the crew.
+	Hired []Hand
+	// Heard is the Serial of the last report that told a play.
+	Heard int
+	// Stop says that the play is no longer needed.
+	Stop bool
 }
 
-// Offered returns the vacant shards that an assigned range stands for.
-func (p *Play) Offered(assigned dispatch.Range) (offered []dispatch.Range) {
-	for _, vacant := range p.Vacant {
-		if from, to := max(assigned.From, 0), min(assigned.To, vacant.Len()); from < to {
-			offered = append(offered, dispatch.Range{From: vacant.From + from, To: vacant.From + to})
-		}
-		assigned.From, assigned.To = assigned.From-vacant.Len(), assigned.To-vacant.Len()
-	}
-	return offered
+// PlayKey returns the Key of a Brief for one of an order's plays.
+func (o Order) PlayKey(play *engine.Play) string {
+	return journal.Hash(fmt.Append(nil, o.Inputs, play.Key()))[:32]
 }
 
-// A Seat is a worker's promise to keep the troupe for a range, or its word that the troupe has had a cue.
+// A Hand is a worker in a crew.
+type Hand struct {
+	Name, Instance string
+	Threads        int
+	// Speed is that of one of its threads, where 1 is usual.
+	Speed float64
+}
+
+// A Report answers a Brief, once there is news or a moment has passed.
+type Report struct {
+	Progress float64
+	// Told, unless it has been heard, is the packed engine.Play as it last stood. Serial counts those.
+	Told   []byte
+	Serial int
+	// Done says that it is the result, and Resigned that the conductor is too slow to go on.
+	Done, Resigned bool
+	// Crew holds the instances of those who work on the play. Barred holds those who may not, for now, of whom some are
+	// Slow.
+	Crew, Barred, Slow []string
+}
+
+// A Cue is one of a conductor's for one troupe. To repeat it is harmless, and gives the same answer.
+type Cue struct {
+	Seat
+	// Number counts the play's cues.
+	Number int
+	Packed []byte
+}
+
+// A Seat is the place of one troupe in a play.
 type Seat struct {
-	ID     uint64
-	Shards dispatch.Range
-	// Worker comes only with the promise.
-	Worker *Node
-	// Took is how long the troupe worked on the cue. Its answer is among those told, unless it is gone for a Failure.
-	Took    time.Duration
-	Failure *fault.Error
+	// ID is drawn by the conductor.
+	ID      uint64
+	Shards  dispatch.Range
+	Casting engine.Casting
+	// Began is as in the Brief.
+	Began time.Time
 }
 
-// Polls reports whether the order goes to everybody whom it concerns, and makes do with whoever answers.
-func (o *Order) Polls() bool {
-	return o.Collect != nil || o.Discard != nil || o.Play != nil && o.Play.Casting == nil
+// A Pace is how long a worker took for some shards of a round.
+type Pace struct {
+	Instance string
+	Shards   int
+	Took     time.Duration
 }

@@ -39,8 +39,9 @@ type Store struct {
 	budget int64
 	log    *slog.Logger
 
-	mu           sync.Mutex // guards the next three fields
+	mu           sync.Mutex // guards the next four fields
 	pending      map[Key][]byte
+	replaced     map[Key]bool
 	pendingBytes int
 	closed       bool
 
@@ -63,7 +64,8 @@ func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, budget: budget, log: log, pending: map[Key][]byte{}, files: map[string]file{}}
+	s := &Store{dir: dir, budget: budget, log: log, files: map[string]file{}}
+	s.takePending()
 	for _, entry := range entries {
 		_, version, ours := strings.Cut(entry.Name(), suffix)
 		if !ours {
@@ -83,7 +85,12 @@ func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
 }
 
 // Put adds an item without waiting for the disk. It replaces an earlier one with the same index.
-func (s *Store) Put(key Key, index int, data []byte) {
+func (s *Store) Put(key Key, index int, data []byte) { s.add(key, index, data, false) }
+
+// Replace is Put for a key's only item, which may be large and change often. The earlier one stays until it is written.
+func (s *Store) Replace(key Key, index int, data []byte) { s.add(key, index, data, true) }
+
+func (s *Store) add(key Key, index int, data []byte, only bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, maxPending := memo.Shared.Load() // A slow disk may tie up as much as the caches do.
@@ -92,6 +99,10 @@ func (s *Store) Put(key Key, index int, data []byte) {
 	}
 	if len(s.pending) == 0 {
 		time.AfterFunc(linger, s.flush)
+	}
+	if only {
+		s.pendingBytes -= len(s.pending[key])
+		s.pending[key], s.replaced[key] = nil, true
 	}
 	s.pending[key] = appendItem(s.pending[key], index, data)
 	s.pendingBytes += len(data)
@@ -118,6 +129,16 @@ func (s *Store) Remove(key Key) {
 	delete(s.pending, key)
 	s.mu.Unlock()
 	s.removeFile(fileName(key))
+}
+
+// Clear drops all items.
+func (s *Store) Clear() {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	s.takePending()
+	for name := range s.files {
+		s.removeFile(name)
+	}
 }
 
 // Size returns the bytes on disk.
@@ -153,14 +174,23 @@ func (s *Store) readFile(name string, items map[int][]byte) {
 	s.note(name, int64(intact), time.Now())
 }
 
+func (s *Store) takePending() (pending map[Key][]byte, replaced map[Key]bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pending, replaced = s.pending, s.replaced
+	s.pending, s.replaced = map[Key][]byte{}, map[Key]bool{}
+	s.pendingBytes = 0
+	return pending, replaced
+}
+
 func (s *Store) flush() {
 	s.disk.Lock()
 	defer s.disk.Unlock()
-	s.mu.Lock()
-	pending := s.pending
-	s.pending, s.pendingBytes = map[Key][]byte{}, 0
-	s.mu.Unlock()
+	pending, replaced := s.takePending()
 	for key, data := range pending {
+		if replaced[key] {
+			s.removeFile(fileName(key))
+		}
 		s.warn("cannot store items; they will be recomputed", s.appendFile(fileName(key), data))
 	}
 	s.evict()

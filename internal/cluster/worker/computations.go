@@ -111,16 +111,8 @@ func (cs *computations) start(
 	ctx context.Context, assign *link.Assign, attempt *link.Attempt,
 	compute func(context.Context, *computation) (link.Answer, error),
 ) *computation {
-	if cs.jobs[assign.Inputs] == nil {
-		cs.jobs[assign.Inputs] = &job{
-			expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) }), appetite: newAppetite(),
-		}
-	}
-	c := &computation{
-		Assign: assign, progress: attempt.Progress(), job: cs.jobs[assign.Inputs], done: make(chan struct{}),
-	}
-	ctx, c.stop = context.WithCancel(ctx)
-	cs.all = append(cs.all, c)
+	ctx, c := cs.add(ctx, assign)
+	c.progress = attempt.Progress()
 	go func() {
 		defer c.stop()
 		c.answer, c.err = compute(ctx, c)
@@ -130,6 +122,39 @@ func (cs *computations) start(
 	}()
 	return c
 }
+
+func (cs *computations) add(ctx context.Context, assign *link.Assign) (context.Context, *computation) {
+	if cs.jobs[assign.Inputs] == nil {
+		cs.jobs[assign.Inputs] = &job{
+			expiry: time.AfterFunc(jobExpiry, func() { cs.release(assign.Inputs) }), appetite: newAppetite(),
+		}
+	}
+	c := &computation{Assign: assign, job: cs.jobs[assign.Inputs], done: make(chan struct{})}
+	ctx, c.stop = context.WithCancel(ctx)
+	cs.all = append(cs.all, c)
+	return ctx, c
+}
+
+// open returns a computation for a troupe or a conductor, which do their own work. It keeps their job at hand, and its
+// context ends when it is closed, or the job is released.
+func (cs *computations) open(order link.Order) (ctx context.Context, c *computation) {
+	order = link.Order{Inputs: order.Inputs, Priority: order.Priority, Operator: order.Operator, Claim: order.Claim}
+	cs.change(func() {
+		ctx, c = cs.add(context.Background(), &link.Assign{Order: order})
+		c.job.expiry.Reset(jobExpiry)
+	})
+	return ctx, c
+}
+
+// resume has an open computation hold less urgent work back.
+func (cs *computations) resume(c *computation, priority dispatch.Priority) {
+	cs.change(func() {
+		c.running, c.priority = true, priority
+		c.job.expiry.Reset(jobExpiry)
+	})
+}
+
+func (cs *computations) close(c *computation) { cs.change(func() { cs.drop(c) }) }
 
 func (cs *computations) leave(c *computation, asker dispatch.Priority) {
 	i := slices.Index(c.askers, asker)

@@ -24,17 +24,31 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 		}
 		return &link.Answer{}, nil
 	}
-	w.engaged.Store(true)
-	for _, blob := range assign.Blobs {
-		w.inputs.add(blob)
-	}
+	w.engage(&assign.Order)
 	if assign.Whole != nil {
 		return w.rehearse(ctx, assign, attempt)
 	}
-	if assign.Play != nil {
-		return w.direct(ctx, assign, attempt)
-	}
 	return w.computations.answer(ctx, assign, attempt, w.compute)
+}
+
+func (w *Worker) answerCall(ctx context.Context, call *link.Call) (*link.Answer, error) {
+	switch {
+	case call.Brief != nil:
+		report, err := w.brief(ctx, call.Order)
+		return &link.Answer{Report: report}, err
+	case call.Cue != nil:
+		return w.answerCue(ctx, call.Order)
+	}
+	w.seats.renew(call.Renew)
+	w.dismiss(call.Dismiss)
+	return &link.Answer{}, nil
+}
+
+func (w *Worker) engage(order *link.Order) {
+	w.engaged.Store(true)
+	for _, blob := range order.Blobs {
+		w.inputs.add(blob)
+	}
 }
 
 // compute turns a panic or a lack of memory into the error of this one computation.
@@ -140,6 +154,8 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		return nil, err
 	}
 	computed := time.Now()
+	pace := link.Pace{Instance: w.node.Instance, Shards: result.Positions(), Took: computed.Sub(began)}
+	t.first.Paces = append(t.first.Paces, pace)
 	encoded, err := result.MarshalBinary()
 	w.log.Debug("computed a range", "task", t.Task.String(), "shards", result.Positions(),
 		"took", time.Since(began), "encoding", time.Since(computed), "bytes", len(encoded))

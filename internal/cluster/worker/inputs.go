@@ -48,6 +48,12 @@ func (in *inputs) use(l *link.Link) {
 	}
 }
 
+func (in *inputs) current() *link.Link {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.link
+}
+
 // add keeps a blob that came unasked.
 func (in *inputs) add(data []byte) { in.recent.Put(journal.Hash(data), data) }
 

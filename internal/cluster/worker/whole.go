@@ -49,6 +49,9 @@ func (w *Worker) rehearsed(ctx context.Context, order link.Order, meter *link.Me
 		Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 			return w.roundHere(ctx, order, task)
 		},
+		Play: func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
+			return w.playHere(ctx, order, play, audience)
+		},
 	}
 	phases, shares, err := rehearsal.Run(ctx)
 	if err != nil {

@@ -8,18 +8,19 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/cluster/turns"
@@ -62,6 +63,7 @@ type Worker struct {
 	inputs       *inputs
 	jobs         *jobs.Cache
 	computations computations
+	seats        seats
 	plays        plays
 	memory       *memory.Guard
 	turns        *turns.Pool
@@ -97,7 +99,7 @@ func New(config Config) (*Worker, error) {
 		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 		stranding: make(chan struct{}, 1),
 	}
-	w.plays.byID = map[string]*play{}
+	w.seats.byID, w.plays.byKey = map[uint64]*seat{}, map[string]*play{}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	if config.Portions != nil {
 		portion := config.Memory.Budget()
@@ -124,25 +126,25 @@ func (w *Worker) measure(metrics promauto.Factory) {
 // Close stops the computations, and writes the verdict blocks that are still in memory.
 func (w *Worker) Close() {
 	w.computations.clear()
-	w.plays.dismiss(func(string, *play) bool { return true })
 	w.blocks.Close()
 }
 
 // serve works for the coordinator at the other end of a link until the link or ctx ends.
 func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
-	told := w.computations.holdings()
-	l.Send(link.Message{Status: &link.Status{Node: w.node, Held: told}})
-	w.engaged.Store(len(told) > 0)
+	told := w.status()
+	l.AnswerCalls(w.answerCall)
+	l.Send(link.Message{Status: told})
+	w.engaged.Store(len(told.Held)+len(told.Conducts)+told.Plays > 0)
 	w.inputs.use(l)
 	defer w.stranded.Store(false)
 	return link.Attendant{
 		Status: func() *link.Status {
-			held := w.computations.holdings()
-			if maps.EqualFunc(held, told, slices.Equal) {
+			status := w.status()
+			if reflect.DeepEqual(status, told) {
 				return nil
 			}
-			told = held
-			return &link.Status{Node: w.node, Held: held}
+			told = status
+			return status
 		},
 		Do:       w.do,
 		Other:    w.receive,
@@ -152,6 +154,25 @@ func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 	}.Attend(ctx, l)
 }
 
+func (w *Worker) status() *link.Status {
+	status := &link.Status{Node: w.node, Held: w.computations.holdings()}
+	status.Conducts, status.Plays = w.plays.keys(), w.seats.plays()
+	return status
+}
+
+// call gives an order by way of whichever coordinator the worker is serving, or next serves.
+func (w *Worker) call(ctx context.Context, to string, order link.Order) (*link.Answer, error) {
+	for {
+		answer, err := w.inputs.current().Call(ctx, to, order)
+		if !errors.Is(err, link.ErrBroken) {
+			return answer, err
+		}
+		if !parallel.Sleep(ctx, link.Redial) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
 func (w *Worker) receive(m link.Message) {
 	switch {
 	case m.Blob != nil:
@@ -159,7 +180,6 @@ func (w *Worker) receive(m link.Message) {
 	case m.Release != nil:
 		w.engaged.Store(false)
 		w.computations.release(*m.Release)
-		w.plays.dismiss(func(_ string, p *play) bool { return p.inputs == *m.Release })
 	default:
 		if was := w.stranded.Swap(m.Stranded); m.Stranded && !was && len(w.stranding) == 0 {
 			w.stranding <- struct{}{}

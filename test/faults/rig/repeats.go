@@ -67,10 +67,10 @@ func (r *repeater) next() (size int, isResult bool) {
 	if length == 0 || len(body) < length {
 		return 0, false
 	}
-	const replyField = 2
+	const replyField, returnField = 2, 7
 	kind, value := gobNumber(body) // An odd one defines a type.
 	field, _ := gobNumber(value)
-	return len(r.pending) - len(body) + length, kind%2 == 0 && field == replyField
+	return len(r.pending) - len(body) + length, kind%2 == 0 && (field == replyField || field == returnField)
 }
 
 // gobNumber reads an unsigned one, or returns 0 if that is not whole.

@@ -3,7 +3,6 @@ package coordinator_test
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,14 +31,19 @@ groups:
   - {name: fleet, count: 3000, software: unbound, restarts: [{at: {uniform: [90m, 90m4s]}}]}
   - {name: client, count: 1000, software: powerdns, upstream: relay, restarts: [{at: 90m}]}`}
 
-// A tripwire stands between a worker and its coordinator, and calls trip before it lets the third cue through.
+// A tripwire stands between a worker and its coordinator, and calls trip before it lets the third cue through,
+// whether the worker gives or follows it. To a conductor without a crew, it does so at the first brief.
 // From then on it lets nothing through if freezes is set.
 type tripwire struct {
 	trip    func()
 	freezes bool
-	cues    atomic.Int64
-	// holds, unless nil, is asked of each order and each cancellation whether to keep it back.
-	holds func(link.Message) bool
+	alone   bool
+	// conducts makes the worker the first choice for that, and otherwise the last, by its memory.
+	conducts bool
+	briefed  atomic.Bool
+	cues     atomic.Int64
+	// meddle, unless nil, is given each call first.
+	meddle func(*link.Call)
 }
 
 func (w *tripwire) tripped() bool { return w.cues.Load() >= 3 }
@@ -55,11 +59,18 @@ func (w *tripwire) serve(c *coordinator.Coordinator, ctx context.Context, toWork
 func (w *tripwire) pass(from, to *link.Link) {
 	defer to.Close()
 	for m, err := from.Receive(); err == nil; m, err = from.Receive() {
-		if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil && w.cues.Add(1) == 3 {
+		if call := m.Call; call != nil && (call.Cue != nil && w.cues.Add(1) == 3 ||
+			w.alone && call.Brief != nil && w.cues.CompareAndSwap(0, 3)) {
 			go w.trip()
 		}
-		if w.holds != nil && (m.Assign != nil || m.Cancel != 0) && w.holds(m) {
-			continue
+		if m.Call != nil && m.Call.Brief != nil {
+			w.briefed.Store(true)
+		}
+		if m.Status != nil {
+			m.Status.Memory += map[bool]int64{true: 1, false: -1}[w.conducts]
+		}
+		if w.meddle != nil && m.Call != nil {
+			w.meddle(m.Call)
 		}
 		if !w.freezes || !w.tripped() {
 			to.Send(m)
@@ -74,44 +85,71 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 	for _, phase := range must(phases, err)(t) {
 		want = append(want, phase.Digest)
 	}
+	dies := func(c *cluster) { c.node("watched").stop() }
 	for name, story := range map[string]struct {
-		others  int
-		freezes bool
-		fault   func(*cluster)
+		others            int
+		conducts, freezes bool
+		fault             func(*cluster)
 	}{
-		"one worker, and no fault": {0, false, func(*cluster) {}},
-		"a worker dies":            {7, true, func(c *cluster) { c.node("watched").stop() }},
-		"a worker freezes":         {2, true, func(*cluster) {}},
-		"the only worker dies, and many join": {0, true, func(c *cluster) {
-			c.node("watched").stop()
+		"one worker, and no fault": {0, true, false, func(*cluster) {}},
+		"a worker dies":            {7, false, true, dies},
+		"a worker freezes":         {2, false, true, func(*cluster) {}},
+		"the conductor dies":       {7, true, true, dies},
+		"the conductor freezes":    {2, true, true, func(*cluster) {}},
+		"the only worker dies, and many join": {0, true, true, func(c *cluster) {
+			dies(c)
 			for i := range 30 {
 				c.startWorker(fmt.Sprint("late-", i))
 			}
 		}},
-		"the leader dies": {3, false, func(c *cluster) { c.node(c.run("storm").Coordinator).stop() }},
+		"the leader dies": {3, false, false, func(c *cluster) { c.node(c.run("storm").Coordinator).stop() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 2, story.others, func(t *testing.T, c *cluster) {
-				wire := tripwire{freezes: story.freezes, trip: func() { story.fault(c) }}
+				wire := tripwire{freezes: story.freezes, alone: story.others == 0, trip: func() { story.fault(c) }}
+				wire.conducts = story.conducts
 				c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
 				c.awaitWorkers(story.others + 1)
 				c.submit("storm", p, pop, 1)
 				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
 					t.Errorf("after %d cues (-alone +cluster):\n%s", wire.cues.Load(), diff)
 				}
+				if wire.briefed.Load() != story.conducts {
+					t.Errorf("the worker conducted: %t", !story.conducts)
+				}
 			})
 		})
 	}
 }
 
-// startSpoiler starts a worker that fails every cue.
-func (c *cluster) startSpoiler(name, instance string) {
-	spoiler := tripwire{trip: func() {}, holds: func(m link.Message) bool {
-		if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil {
-			m.Assign.Play = new(*m.Assign.Play)
-			m.Assign.Play.Cue = []byte("none")
+// The conductor and its troupes belong to no coordinator.
+func TestALostLeaderCostsThePlayNoTroupe(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 2, 3, func(t *testing.T, c *cluster) {
+		wire := tripwire{meddle: func(*link.Call) { time.Sleep(20 * time.Millisecond) }}
+		wire.trip = func() { c.node(c.run("storm").Coordinator).stop() }
+		c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
+		c.awaitWorkers(4)
+		c.submit("storm", p, pop, 1)
+		run, cast := c.finish("storm"), 0
+		for _, name := range []string{"watched", "worker-0", "worker-1", "worker-2"} {
+			cast += c.metric(name, "worker_shards_total", "play")
 		}
-		return false
+		if cast != 11 || run.Epoch != 2 {
+			t.Errorf("%v of 11 shards were cast, under %d leaders", cast, run.Epoch)
+		}
+	})
+}
+
+// startSpoiler starts a worker that fails every cue and every play.
+func (c *cluster) startSpoiler(name, instance string) {
+	spoiler := tripwire{trip: func() {}, meddle: func(call *link.Call) {
+		if call.Cue != nil {
+			call.Cue.Packed = []byte("none")
+		}
+		if call.Brief != nil {
+			call.Brief.Play = []byte("none")
+		}
 	}}
 	c.startWorkerBy(name, worker.Config{Name: name, Instance: instance}, c.dialer(spoiler.serve))
 }
@@ -147,7 +185,7 @@ func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	for _, returns := range []bool{true, false} {
 		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
-			wire := tripwire{freezes: true, trip: func() { c.node("large").stop() }}
+			wire := tripwire{freezes: true, alone: true, trip: func() { c.node("large").stop() }}
 			c.startWorkerBy("large", worker.Config{Name: "large", Instance: "first"}, c.dialer(wire.serve))
 			c.awaitWorkers(1)
 			c.submit("storm", p, pop, 1)
@@ -170,7 +208,7 @@ func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
 func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
-		wire := tripwire{freezes: true, trip: func() { c.node("watched").stop() }}
+		wire := tripwire{freezes: true, alone: true, trip: func() { c.node("watched").stop() }}
 		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
@@ -181,36 +219,35 @@ func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
 	})
 }
 
-// The budget has room for the play, but not for the ballast that comes with any casting that is not cramped.
-func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
-	const room = 256 << 20
+func TestAPlayThatHasFailedIsTriedAgainWithLessMemory(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
-		t.Cleanup(func() { time.Sleep(time.Second) }) // for the guard's last look
-		c.node(first).stop()
-		c.guard = guardWithRoomFor(room)
-		c.startCoordinator(first)
 		var cramped []bool
-		var ballast []byte
-		wire := tripwire{trip: func() {}, holds: func(m link.Message) bool {
-			ballast = nil
-			if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Casting != nil {
-				cramped = append(cramped, m.Assign.Play.Casting.Cramped)
-				if !m.Assign.Play.Casting.Cramped {
-					ballast = make([]byte, room*5/4)
-					runtime.GC() // The guard looks at what the last collection found.
+		wire := tripwire{trip: func() {}, meddle: func(call *link.Call) {
+			if play := playOf(call); play != nil {
+				cramped = append(cramped, play.Cramped)
+				if !play.Cramped {
+					call.Brief.Play = []byte("none")
 				}
 			}
-			return ballast != nil
 		}}
 		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
 		c.finish("storm")
 		if diff := cmp.Diff([]bool{false, true}, cramped); diff != "" {
-			t.Errorf("the castings were cramped (-want +got):\n%s", diff)
+			t.Errorf("the plays were cramped (-want +got):\n%s", diff)
 		}
 	})
+}
+
+// playOf returns the one that a call begins, or nil.
+func playOf(call *link.Call) *engine.Play {
+	play := new(engine.Play)
+	if call.Brief == nil || link.Unpack(call.Brief.Play, play) != nil {
+		return nil
+	}
+	return play
 }
 
 // Asking for a run's progress changes its priority, which displaces its computation.
@@ -221,14 +258,12 @@ func TestAskingForProgressCostsNoFurtherLottery(t *testing.T) {
 	p, pop := storm.Load(t)
 	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
 		castings := 0
-		wire := tripwire{trip: func() {}, holds: func(m link.Message) bool {
-			if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Casting != nil &&
-				m.Assign.Play.Casting.Lottery.Number == 1 {
+		wire := tripwire{trip: func() {}, meddle: func(call *link.Call) {
+			if play := playOf(call); play != nil && play.Lottery.Number == 1 {
 				castings++
 				_, _ = c.node(first).Progress(t.Context(), "storm")
 				time.Sleep(time.Second / 4)
 			}
-			return false
 		}}
 		c.submit("storm", p, pop, 1)
 		time.Sleep(10 * time.Second)

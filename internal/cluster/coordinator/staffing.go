@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/population"
+)
+
+const (
+	// fewestShardsShared is the least for which a play is worth exchanges between workers.
+	fewestShardsShared = 8
+	// Each further troupe loosens the bounds, and adds to what the conductor must take in. So a play gets at most
+	// mostThreads, or as many as give each mostPerThread shards. See journal/thousand-machines.md.
+	mostThreads, mostPerThread = 128, 16
+	// bytesPerShard is what a play needs to be quick.
+	bytesPerShard = population.ShardSize * 1500
+	// A worker with less than leastSpeed is hired only for its memory.
+	leastSpeed = 0.4
+)
+
+// usefulThreads returns the most that make a play quicker.
+func usefulThreads(shards int) int { return min(shards, max(mostThreads, shards/mostPerThread)) }
+
+// abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side
+// as soon as each has a few threads. The others must leave a third of what is useful to each.
+func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	each, memory := usefulThreads(shards)/3, int64(0)
+	if sure {
+		each /= 6
+	}
+	for _, worker := range c.liveWorkers {
+		memory += worker.Memory / 2
+	}
+	width := c.machine.Width(order.Claim.Run)
+	memory = memory / int64(max(c.pool.Threads(false), 1)) * int64(width)
+	return max(min(width/max(each, 1), int(memory/(int64(shards)*bytesPerShard+1))), 1)
+}
+
+// threadsWanted gives a play its part of its rehearsal's threads. The lock is held.
+func (c *Coordinator) threadsWanted(p *ledPlay) int {
+	if p.failures > 0 {
+		return usefulThreads(p.shards) << min(2*p.failures, 20)
+	}
+	return min(usefulThreads(p.shards), c.machine.Width(p.order.Claim.Run)/len(c.siblings(p)))
+}
+
+// siblings lists the plays of one's rehearsal, with itself. The lock is held.
+func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
+	return slices.DeleteFunc(slices.Clone(c.plays), func(other *ledPlay) bool {
+		return other.order.Inputs != p.order.Inputs
+	})
+}
+
+// hire finds a play a conductor if it has none, and returns the workers that it should add to its crew.
+func (c *Coordinator) hire(p *ledPlay) (hired []link.Hand) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.conductor == "" && (c.adopt(p) || c.mustWait(p)) || p.conductor != "" && c.expectsWorkers() {
+		return nil
+	}
+	candidates, wanted := c.candidates(p), c.threadsWanted(p)
+	begun := p.conductor != ""
+	threads, lack := 0, int64(p.shards)*bytesPerShard
+	for _, w := range candidates {
+		if slices.Contains(p.crew, w.Instance) {
+			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
+		}
+	}
+	if !begun && len(candidates) > 0 {
+		first := max(slices.IndexFunc(candidates, func(w candidate) bool {
+			return !slices.Contains(p.deposed, w.Instance)
+		}), 0)
+		candidates[0], candidates[first] = candidates[first], candidates[0]
+		p.conductor = candidates[0].Instance
+		sortCandidates(candidates[1:], candidates[0].Coordinator)
+	}
+	for _, w := range candidates {
+		quickens := threads+w.Threads/2 < wanted && (p.shards >= fewestShardsShared && w.speed >= leastSpeed &&
+			(w.plays == 0 || !begun) || p.failures > 0)
+		if (quickens || lack > 0 || len(p.crew) == 0) && !slices.Contains(p.crew, w.Instance) {
+			hired = append(hired, link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed})
+			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
+			p.crew = append(p.crew, w.Instance)
+		}
+	}
+	return hired
+}
+
+// adopt reports whether a worker is conducting the play already, for an earlier leader. It may be between coordinators.
+func (c *Coordinator) adopt(p *ledPlay) bool {
+	const lately = 3 * time.Second
+	for _, last := range c.lastUp {
+		if slices.Contains(last.node.Conducts, p.key) && time.Since(last.at) < lately &&
+			!slices.Contains(p.deposed, last.node.Instance) {
+			p.conductor, p.crew = last.node.Instance, []string{last.node.Instance}
+			return true
+		}
+	}
+	return false
+}
+
+// mustWait keeps a play that has failed apart from its siblings, which may have taken the memory.
+func (c *Coordinator) mustWait(p *ledPlay) bool {
+	return slices.ContainsFunc(c.siblings(p), func(other *ledPlay) bool {
+		return other.conductor != "" && p.failures+other.failures > 0
+	})
+}
+
+// A candidate is a worker that a play could hire.
+type candidate struct {
+	link.Node
+	speed float64
+	// plays counts the others that it works on.
+	plays int
+	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
+	lot uint64
+}
+
+// candidates lists them, the best first. The lock is held.
+func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
+	booked, seen := map[string]int{}, map[string]bool{}
+	for _, other := range c.plays {
+		for _, instance := range other.crew {
+			booked[instance]++
+		}
+	}
+	seed := xxh3.HashString(p.key)
+	for m, node := range c.liveWorkers {
+		w := candidate{Node: *node, speed: c.speeds.of(node.Instance), lot: xxh3.HashStringSeed(node.Instance, seed)}
+		if !m.peer {
+			w.Coordinator = c.node.Name
+		}
+		w.plays = max(booked[w.Instance], w.Plays)
+		if slices.Contains(p.crew, w.Instance) {
+			w.plays = max(w.plays-1, 0)
+		}
+		if !seen[w.Instance] && !slices.Contains(p.barred, w.Instance) {
+			all, seen[w.Instance] = append(all, w), true
+		}
+	}
+	sortCandidates(all, "")
+	return all
+}
+
+// sortCandidates prefers the workers of the conductor's coordinator a little, since their cues take one hop less.
+func sortCandidates(all []candidate, near string) {
+	worth := func(w *candidate) float64 {
+		if w.Coordinator == near {
+			return 1.2 * w.speed / float64(1+2*w.plays)
+		}
+		return w.speed / float64(1+2*w.plays)
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(worth(&b), worth(&a)), cmp.Compare(b.Memory, a.Memory), cmp.Compare(a.lot, b.lot))
+	})
+}

@@ -1,0 +1,148 @@
+package crew
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/cluster/link"
+)
+
+const (
+	// A worker that was lost, or too slow, is not hired again for so long.
+	lostFor, slowFor = time.Second, 30 * time.Second
+	// mostFailures is how often a worker's troupes may fail. After the first time they are cramped.
+	mostFailures = 2
+	// In a crew of more than mostBesideOwn workers, the conductor has enough to do without a troupe.
+	mostBesideOwn = 16
+)
+
+// A Crew is the workers that a play may use. Hire and Describe may be called at any time.
+type Crew struct {
+	own *hand
+
+	mu    sync.Mutex
+	hands []*hand
+	// changes counts those to who is usable.
+	changes int
+	// home is set once the play is quicker on the conductor alone.
+	home bool
+}
+
+type hand struct {
+	link.Hand
+	// The lock of the Crew guards these. A worker that is away has to be hired again, and not before barredUntil.
+	away, slow  bool
+	barredUntil time.Time
+	failures    int
+	failure     error
+	// lag is how long it has lately kept the others waiting. Only the company uses it.
+	lag time.Duration
+}
+
+func (h *hand) power() float64 { return float64(h.Threads) * h.Speed }
+
+// New returns a crew of the conductor alone.
+func New(conductor link.Hand) *Crew {
+	own := &hand{Hand: conductor}
+	return &Crew{own: own, hands: []*hand{own}}
+}
+
+// Hire adds workers. A worker keeps the speed with which it first came, lest noise move its troupes.
+func (c *Crew) Hire(hired []link.Hand) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, next := range hired {
+		i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == next.Instance })
+		if i < 0 {
+			c.hands = append(c.hands, &hand{Hand: next})
+		} else if h := c.hands[i]; !h.barred() {
+			h.away, h.slow = false, false
+		}
+		c.changes++
+	}
+}
+
+func (h *hand) barred() bool { return h.failures >= mostFailures || time.Now().Before(h.barredUntil) }
+
+// Describe fills in a report's lists.
+func (c *Crew) Describe(r *link.Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, h := range c.hands {
+		if !h.away {
+			r.Crew = append(r.Crew, h.Instance)
+		} else if h.barred() {
+			r.Barred = append(r.Barred, h.Instance)
+		}
+		if h.slow && h.barred() {
+			r.Slow = append(r.Slow, h.Instance)
+		}
+	}
+}
+
+// Alone reports whether the conductor has never been given anybody else.
+func (c *Crew) Alone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.hands) == 1
+}
+
+// usable returns those who may be given troupes, or else why there are none. The conductor is the last resort.
+func (c *Crew) usable() ([]*hand, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hands := slices.DeleteFunc(slices.Clone(c.hands), func(h *hand) bool { return h.away })
+	switch fit := c.own.failures < mostFailures; {
+	case fit && (len(hands) == 0 || c.home && c.own.failures == 0):
+		return []*hand{c.own}, nil
+	case len(hands) == 0:
+		return nil, c.own.failure
+	case len(hands) > mostBesideOwn:
+		return slices.DeleteFunc(hands, func(h *hand) bool { return h == c.own }), nil
+	}
+	return hands, nil
+}
+
+func (c *Crew) change(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	c.changes++
+}
+
+// lose keeps the conductor, whose troupes can only have made way for another job's.
+func (c *Crew) lose(h *hand) {
+	if h != c.own {
+		c.change(func() { h.away, h.barredUntil = true, time.Now().Add(lostFor) })
+	}
+}
+
+func (c *Crew) fail(h *hand, failure error) {
+	c.change(func() {
+		h.failures++
+		h.failure, h.away = cmp.Or(h.failure, failure), h.away || h.failures >= mostFailures
+	})
+}
+
+// bench reports whether it has sent a slow worker away. If half are slow, the others are merely quick.
+func (c *Crew) bench(h *hand) (benched bool) {
+	c.change(func() {
+		spare := 0
+		for _, other := range c.hands {
+			if !other.away {
+				spare++
+			} else if other.slow && other.barred() {
+				spare--
+			}
+		}
+		benched = spare >= 2
+		h.lag = 0
+		if benched {
+			h.away, h.slow = true, true
+			h.barredUntil = time.Now().Add(slowFor)
+		}
+	})
+	return benched
+}

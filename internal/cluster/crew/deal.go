@@ -1,0 +1,115 @@
+package crew
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+// mostTakers is how many workers share the positions of one that is lost. More would catch up sooner, but each troupe
+// plays the shared caches again.
+const mostTakers = 4
+
+// held counts each worker's positions.
+func (c *Company) held() map[*hand]int {
+	held := map[*hand]int{}
+	for _, s := range c.seats {
+		held[s.hand] += s.Shards.Len()
+	}
+	return held
+}
+
+// fill seats troupes for all that is vacant.
+func (c *Company) fill() error {
+	if len(c.vacant) == 0 {
+		return nil
+	}
+	hands, err := c.usable()
+	if err != nil {
+		return err
+	}
+	vacant, held := dispatch.JoinRanges(c.vacant), c.held()
+	positions := 0
+	for _, r := range vacant {
+		positions += r.Len()
+	}
+	// After a loss everybody waits for the new troupes, so it matters more that those are small than that all is even.
+	weight := 1.0
+	if !c.evening {
+		slices.SortStableFunc(hands, func(a, b *hand) int {
+			return cmp.Compare(float64(held[a])/a.power(), float64(held[b])/b.power())
+		})
+		takers := mostTakers*len(hands)*positions/c.model.Shards.Len() + 1
+		hands, weight = hands[:min(takers, len(hands))], afreshPart
+	}
+	for i, count := range deal(hands, held, weight, positions) {
+		for count > 0 {
+			s := &seat{Seat: c.model, hand: hands[i]}
+			s.ID, s.Shards = rand.Uint64(), vacant[0]
+			s.Shards.To = min(s.Shards.To, s.Shards.From+count)
+			s.Casting.Cramped = s.Casting.Cramped || s.hand.failures > 0
+			c.seats = append(c.seats, s)
+			count, vacant[0].From = count-s.Shards.Len(), s.Shards.To
+			if vacant[0].Len() == 0 {
+				vacant = vacant[1:]
+			}
+		}
+	}
+	c.vacant, c.evening = nil, false
+	return nil
+}
+
+// deal returns how many of some positions each worker should take, so that the last of them has finished soonest.
+// Those that it holds already count with a weight.
+func deal(hands []*hand, held map[*hand]int, weight float64, positions int) []int {
+	counts, finish := make([]int, len(hands)), make([]float64, len(hands))
+	for i, h := range hands {
+		finish[i] = (weight*float64(held[h]) + 1) / h.power()
+	}
+	for range positions {
+		i := slices.Index(finish, slices.Min(finish))
+		counts[i]++
+		finish[i] += 1 / hands[i].power()
+	}
+	return counts
+}
+
+// loads returns the positions for each unit of power on the busiest worker: as it is, and if all were dealt anew.
+func (c *Company) loads() (worst, best float64) {
+	c.mu.Lock()
+	changes := c.changes + 1
+	c.mu.Unlock()
+	if c.bestAt != changes {
+		c.best, c.bestAt = 0, changes
+		if hands, err := c.usable(); err == nil {
+			for i, count := range deal(hands, nil, 0, c.model.Shards.Len()) {
+				c.best = max(c.best, float64(count)/hands[i].power())
+			}
+		}
+	}
+	for h, positions := range c.held() {
+		worst = max(worst, float64(positions)/h.power())
+	}
+	return worst, c.best
+}
+
+// even takes troupes from the busiest workers, if that has become worth its cost or nothing has been played yet.
+func (c *Company) even(unplayed bool) (evened bool) {
+	worst, best := c.loads()
+	if best == 0 || worst < uneven*best || !unplayed && c.forgone < c.cost(best, best) {
+		return false
+	}
+	c.log.Info("casting troupes again, on more workers", "troupes", len(c.seats))
+	kept := map[*hand]int{}
+	c.vacate(func(s *seat) bool {
+		if float64(kept[s.hand]+s.Shards.Len()) > best*s.hand.power() {
+			return true
+		}
+		kept[s.hand] += s.Shards.Len()
+		return false
+	})
+	c.forgone, c.evening = 0, true
+	return true
+}

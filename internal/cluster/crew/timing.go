@@ -1,0 +1,197 @@
+package crew
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// A load is in positions for each unit of a worker's power, and a pace in seconds for each unit of load.
+
+const (
+	// afreshPart is what it costs a troupe to begin afresh, as a part of what it would to catch up.
+	afreshPart = 0.25
+	// playedPart is the part of a troupe's work in the exchanges that catching up repeats.
+	playedPart = 0.125
+	// uneven is how much more than its part the busiest worker must hold before troupes move for that.
+	uneven = 1.3
+	// PerPlay is about how long playing one resolver again takes. Casting it takes perCasting and bytesPerActor.
+	PerPlay, perCasting = 10 * time.Microsecond, 40 * time.Microsecond
+	bytesPerActor       = 2 << 10
+)
+
+// timing is what a company has learned of its exchanges.
+type timing struct {
+	resolvers int
+	// quickest is the time of any exchange with another worker.
+	quickest time.Duration
+	// catchUp is the pace of a new troupe.
+	catchUp float64
+	// best is as in loads, when the crew had had bestAt changes.
+	best   float64
+	bestAt int
+	// forgone is the time that even loads would lately have saved. evening is set while troupes move for that.
+	forgone time.Duration
+	evening bool
+	// waited is how much longer the latest exchanges took than the conductor would have alone.
+	waited time.Duration
+	// ended is when the last exchange did, and dawdled the time between exchanges since the conductor was found slow.
+	ended   time.Time
+	dawdled time.Duration
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func (t *timing) roundTrip() time.Duration { return cmp.Or(t.quickest, 50*time.Millisecond) }
+
+// cost returns that of giving some workers a further load, while each begins afresh with its usual one.
+func (t *timing) cost(further, usual float64) time.Duration {
+	const least = 100 * time.Millisecond
+	return least + seconds(t.catchUp*(further+afreshPart*usual))
+}
+
+// A heat times the workers that have to answer a cue.
+type heat struct {
+	began   time.Time
+	runners map[*hand]*runner
+	// paces holds those of the workers that have finished, and slowest names the last.
+	paces    []float64
+	slowest  string
+	mostLoad float64
+	casting  bool
+}
+
+type runner struct {
+	load    float64
+	awaited int
+	took    time.Duration
+}
+
+func newHeat(seats []*seat, afresh bool) heat {
+	h := heat{began: time.Now(), runners: map[*hand]*runner{}}
+	for _, s := range seats {
+		if s.answer != nil {
+			continue
+		}
+		r, load := cmp.Or(h.runners[s.hand], new(runner)), float64(s.Shards.Len())/s.hand.power()
+		if afresh && s.cast {
+			load *= afreshPart
+		}
+		r.load, r.awaited = r.load+load, r.awaited+1
+		h.runners[s.hand] = r
+		h.mostLoad, h.casting = max(h.mostLoad, r.load), h.casting || !s.cast
+	}
+	return h
+}
+
+func (h *heat) note(who *hand) {
+	r := h.runners[who]
+	r.awaited--
+	if r.awaited == 0 {
+		r.took, h.slowest = time.Since(h.began), who.Name
+		h.paces = append(h.paces, r.took.Seconds()/r.load)
+	}
+}
+
+func (h *heat) withdraw(who *hand) { delete(h.runners, who) }
+
+// pace returns the middle worker's, or zero until half have finished.
+func (h *heat) pace() float64 {
+	middle := max(len(h.runners)-1, 0) / 2
+	if middle >= len(h.paces) {
+		return 0
+	}
+	slices.Sort(h.paces)
+	return h.paces[middle]
+}
+
+// usual returns how long the heat takes at that pace.
+func (h *heat) usual() time.Duration { return seconds(h.pace() * h.mostLoad) }
+
+// due returns when a worker becomes later than the others would be if they had its troupes too, with some to spare.
+func (c *Company) due(x *exchange) time.Duration {
+	workers := float64(len(x.runners))
+	return time.Duration(float64(x.usual())*max(1.5, 1.25*workers/max(workers-1, 1))) + 2*c.roundTrip()
+}
+
+// hurry is called now and then while answers are awaited.
+func (c *Company) hurry(x *exchange) {
+	const barelyBegun = time.Second / 2
+	spent, pace := time.Since(x.began), x.pace()
+	if worst, best := c.loads(); !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.cast }) {
+		if (spent < barelyBegun || worst >= 2*best) && c.even(true) {
+			return
+		}
+	}
+	if pace == 0 {
+		return
+	}
+	if x.casting {
+		c.catchUp = pace
+	}
+	due, held := c.due(x), c.held()
+	for h, r := range x.runners {
+		load, takers := float64(held[h])/h.power(), float64(min(max(len(x.runners)-1, 1), mostTakers))
+		if r.awaited > 0 && h.lag+spent-due > c.cost(load/takers, load) && c.bench(h) {
+			c.log.Info("moving troupes off a slow worker", "worker", h.Name, "usual", x.usual(), "waited", spent)
+			c.unseat(x, h)
+		}
+	}
+}
+
+// learn takes an exchange that has ended.
+func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
+	c.ended = time.Now()
+	took, pace := c.ended.Sub(x.began), x.pace()
+	if x.packed != nil {
+		c.quickest = min(c.roundTrip(), took)
+	}
+	due := c.due(x)
+	for h, r := range x.runners {
+		h.lag = max(h.lag+r.took-due, 0)
+	}
+	if x.casting {
+		c.catchUp = cmp.Or(pace, c.catchUp)
+		return
+	}
+	worst, best := c.loads()
+	work := max(x.usual()-c.quickest, 0)
+	c.catchUp += playedPart * work.Seconds() / worst
+	c.forgone += time.Duration(float64(work) * (1 - best/worst))
+	if worst < uneven*best {
+		c.forgone = 0
+	}
+	if x.packed != nil && c.isBetterAtHome(answers, took) {
+		c.log.Info("playing on alone, since the exchanges are small")
+		c.change(func() { c.home = true })
+		c.vacate(func(*seat) bool { return true })
+	}
+}
+
+// isBetterAtHome reports whether rounds have been so small, for so long, that the exchanges have cost more than casting
+// everybody here would. That happens where a few resolvers crowd a site for months.
+func (c *Company) isBetterAtHome(answers []*troupe.Answer, took time.Duration) bool {
+	useful := 0
+	for _, a := range answers {
+		useful += (a.Work - a.Again*min(2*a.InVain, a.Flips)/max(a.Flips, 1)) / troupe.WorkOfPlay
+	}
+	threads := time.Duration(c.own.Threads)
+	c.waited = max(c.waited+min(took, 2*c.quickest)-2*time.Duration(useful)*PerPlay/threads, 0)
+	return c.waited > time.Second/2+2*time.Duration(c.resolvers)*perCasting/threads && c.own.failures == 0 &&
+		int64(c.resolvers)*bytesPerActor < c.model.Casting.Room()
+}
+
+// resigns reports whether a conductor that was too slow for a troupe has since taken longer over its own part than a
+// whole new crew would to catch up.
+func (c *Company) resigns() bool {
+	c.mu.Lock()
+	slow := c.own.slow
+	c.mu.Unlock()
+	if slow && !c.ended.IsZero() {
+		c.dawdled += time.Since(c.ended)
+	}
+	c.ended = time.Time{}
+	return slow && c.dawdled > time.Second+c.cost(c.best, c.best)
+}

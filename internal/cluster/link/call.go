@@ -1,0 +1,153 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+)
+
+var (
+	// ErrBroken ends a call whose link has ended. The other side may have carried it out.
+	ErrBroken = errors.New("the link broke during a call")
+	// ErrGone ends a call to a worker that has died, fallen silent, or lost what the call is about.
+	ErrGone = errors.New("the worker is gone")
+)
+
+// A Call is an order that either end of a link may give, and that nobody splits or races.
+type Call struct {
+	Order
+	Ticket dispatch.Ticket
+	// To is the Instance of the worker that is to carry it out, and coordinators pass it on.
+	// A call to nobody is for the coordinator itself: a Fetch, or a Task for the whole cluster.
+	To string
+}
+
+// A Return answers a Call.
+type Return struct {
+	Ticket  dispatch.Ticket
+	Answer  Answer
+	Failure *fault.Error
+	// Gone and Conflict say that the failure is ErrGone or dispatch.ErrConflict.
+	Gone, Conflict bool
+}
+
+// calls holds those that are open on a link, in both directions.
+type calls struct {
+	mu      sync.Mutex
+	answer  func(context.Context, *Call) (*Answer, error)
+	serial  dispatch.Ticket
+	made    map[dispatch.Ticket]chan *Return
+	taken   map[dispatch.Ticket]context.CancelFunc
+	cueSent []byte
+	// cueHeard is for Receive alone.
+	cueHeard []byte
+}
+
+// AnswerCalls says who carries out the calls that arrive. It must come before the first Receive, and without it
+// the messages of calls are like any others.
+func (l *Link) AnswerCalls(answer func(context.Context, *Call) (*Answer, error)) {
+	l.calls.answer = answer
+}
+
+// Call waits for an order's answer, which Receive hands over. If ctx ends first, so does the other side's.
+func (l *Link) Call(ctx context.Context, to string, order Order) (*Answer, error) {
+	returned := make(chan *Return, 1)
+	ticket := l.open(&Call{Order: order, To: to}, returned)
+	defer func() {
+		l.calls.mu.Lock()
+		defer l.calls.mu.Unlock()
+		delete(l.calls.made, ticket)
+	}()
+	select {
+	case r := <-returned:
+		return &r.Answer, r.err()
+	case <-l.closed.Done():
+		return nil, ErrBroken
+	case <-ctx.Done():
+		l.Send(Message{HangUp: ticket})
+		return nil, context.Cause(ctx)
+	}
+}
+
+// open leaves out a cue that is the last one sent, since a whole crew gets the same, and it can take megabytes.
+func (l *Link) open(call *Call, returned chan *Return) dispatch.Ticket {
+	c := &l.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.Cue != nil && len(call.Cue.Packed) > 0 {
+		packed := call.Cue.Packed
+		if len(c.cueSent) == len(packed) && &c.cueSent[0] == &packed[0] {
+			call.Cue = new(*call.Cue)
+			call.Cue.Packed = nil
+		}
+		c.cueSent = packed
+	}
+	c.serial++
+	call.Ticket, c.made[c.serial] = c.serial, returned
+	l.Send(Message{Call: call})
+	return call.Ticket
+}
+
+func (r *Return) err() error {
+	switch {
+	case r.Gone:
+		return ErrGone
+	case r.Conflict:
+		return errors.Join(r.Failure, dispatch.ErrConflict)
+	case r.Failure != nil:
+		return r.Failure
+	}
+	return nil
+}
+
+// takeCall reports whether a message belongs to a call, and then deals with it.
+func (l *Link) takeCall(m *Message) bool {
+	if l.calls.answer == nil || m.Call == nil && m.Return == nil && m.HangUp == 0 {
+		return false
+	}
+	c := &l.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case m.Call != nil:
+		if cue := m.Call.Cue; cue != nil && len(cue.Packed) == 0 {
+			cue.Packed = c.cueHeard
+		} else if cue != nil {
+			c.cueHeard = cue.Packed
+		}
+		var ctx context.Context
+		ctx, c.taken[m.Call.Ticket] = context.WithCancel(l.closed)
+		go l.carryOut(ctx, m.Call)
+	case m.Return != nil && c.made[m.Return.Ticket] != nil:
+		c.made[m.Return.Ticket] <- m.Return
+		delete(c.made, m.Return.Ticket)
+	case c.taken[m.HangUp] != nil:
+		c.taken[m.HangUp]()
+	}
+	return true
+}
+
+func (l *Link) carryOut(ctx context.Context, call *Call) {
+	answer, err := l.calls.answer(ctx, call)
+	r := &Return{
+		Ticket: call.Ticket, Failure: Failure(err),
+		Gone: errors.Is(err, ErrGone), Conflict: errors.Is(err, dispatch.ErrConflict),
+	}
+	if err == nil {
+		r.Answer = *answer
+	}
+	if ctx.Err() == nil {
+		l.Send(Message{Return: r})
+	}
+	l.calls.mu.Lock()
+	defer l.calls.mu.Unlock()
+	l.calls.taken[call.Ticket]()
+	delete(l.calls.taken, call.Ticket)
+}
+
+// Redial is the pause before a call is made again, by another way.
+const Redial = 5 * time.Millisecond

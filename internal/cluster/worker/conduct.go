@@ -1,0 +1,289 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/crew"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+const (
+	// reportEvery is the longest that a brief waits for news.
+	reportEvery = 100 * time.Millisecond
+	// A play is told as it stands after tellEvery, but not within tellSeldom times what the last telling took.
+	tellEvery, tellSeldom = time.Second / 2, 30
+)
+
+// plays holds those that the worker conducts, by their key. They belong to no link, so the next leader finds them.
+type plays struct {
+	mu    sync.Mutex
+	byKey map[string]*play
+}
+
+type play struct {
+	*Worker
+	*computation
+	crew  *crew.Crew
+	began time.Time
+	// order is that of the latest brief, without the Brief.
+	order atomic.Pointer[link.Order]
+	// lease ends the play once nobody has asked for it in an orphan's life.
+	lease *time.Timer
+	// progress holds the bits of a float64, and packing how long the last report took to pack.
+	progress atomic.Uint64
+	packing  atomic.Int64
+	told     atomic.Pointer[telling]
+	// seated maps the ID of each of its seats to the worker's instance.
+	seated sync.Map
+	// over closes once the last telling is the result, or failure is set.
+	over    chan struct{}
+	failure error
+}
+
+type telling struct {
+	play   *engine.Play
+	serial int
+}
+
+func (ps *plays) keys() []string {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Sorted(maps.Keys(ps.byKey))
+}
+
+// playFor returns the play that an order's brief is about, and begins it if it can.
+func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
+	brief := order.Brief
+	order.Brief = nil
+	w.plays.mu.Lock()
+	defer w.plays.mu.Unlock()
+	p := w.plays.byKey[brief.Key]
+	if p == nil && from == nil {
+		return nil, link.ErrGone
+	}
+	if p != nil {
+		p.lease.Reset(orphanLife)
+		p.order.Store(&order)
+		p.crew.Hire(brief.Hired)
+		return p, nil
+	}
+	w.engage(&order)
+	own := link.Hand{Name: w.node.Name, Instance: w.node.Instance, Threads: w.node.Threads, Speed: 1}
+	if i := slices.IndexFunc(brief.Hired, func(h link.Hand) bool { return h.Instance == own.Instance }); i >= 0 {
+		own = brief.Hired[i]
+	}
+	life, c := w.computations.open(order)
+	p = &play{Worker: w, computation: c, crew: crew.New(own), began: brief.Began, over: make(chan struct{})}
+	p.lease = time.AfterFunc(orphanLife, p.end)
+	context.AfterFunc(life, p.end)
+	p.order.Store(&order)
+	p.told.Store(&telling{play: from})
+	p.crew.Hire(brief.Hired)
+	w.plays.byKey[brief.Key] = p
+	go func() {
+		defer close(p.over)
+		p.failure = parallel.Catch(func() error { return p.conduct(life, from) })
+		if panicked, ok := errors.AsType[*parallel.Panic](p.failure); ok {
+			w.log.Error("a play panicked", "error", p.failure, "stack", string(panicked.Stack))
+		} else if p.failure != nil && life.Err() != nil {
+			p.failure = link.ErrGone
+		}
+	}()
+	return p, nil
+}
+
+func (p *play) end() {
+	p.plays.mu.Lock()
+	defer p.plays.mu.Unlock()
+	maps.DeleteFunc(p.plays.byKey, func(_ string, other *play) bool { return other == p })
+	p.lease.Stop()
+	p.computations.close(p.computation)
+}
+
+// brief returns how a play stands, once it is over or a moment has passed.
+func (w *Worker) brief(ctx context.Context, order link.Order) (*link.Report, error) {
+	var from *engine.Play
+	if order.Brief.Play != nil {
+		from = new(engine.Play)
+		if err := link.Unpack(order.Brief.Play, from); err != nil {
+			return nil, err
+		}
+	}
+	p, err := w.playFor(order, from)
+	if err != nil {
+		return nil, err
+	}
+	report := new(link.Report)
+	if order.Brief.Stop {
+		p.end()
+		return report, nil
+	}
+	report.Done, err = p.await(ctx)
+	report.Resigned = errors.Is(err, crew.ErrResigned)
+	if err != nil && !report.Resigned {
+		return nil, err
+	}
+	told := p.told.Load()
+	report.Progress, report.Serial = math.Float64frombits(p.progress.Load()), told.serial
+	p.crew.Describe(report)
+	if told.serial == order.Brief.Heard {
+		return report, nil
+	}
+	began := time.Now()
+	report.Told, err = link.Pack(told.play)
+	p.packing.Store(int64(time.Since(began)))
+	return report, err
+}
+
+// playHere conducts a play without a crew, until it is over or ctx ends. A leader may then give it one.
+func (w *Worker) playHere(
+	ctx context.Context, order link.Order, from *engine.Play, audience engine.Audience,
+) (*engine.Play, error) {
+	order.Brief = &link.Brief{Key: order.PlayKey(from), Began: time.Now()}
+	for {
+		p, _ := w.playFor(order, from) // It fails only without a play to begin from.
+		done, err := p.await(ctx)
+		told := p.told.Load().play
+		if done || err != nil {
+			return told, err
+		}
+		if told != from && audience.Tell != nil {
+			audience.Tell(told)
+		}
+		from = told
+		if audience.Progress != nil {
+			audience.Progress(math.Float64frombits(p.progress.Load()))
+		}
+	}
+}
+
+// await returns when the play is over, or after a moment. One that has failed is forgotten.
+func (p *play) await(ctx context.Context) (done bool, _ error) {
+	select {
+	case <-p.over:
+		if p.failure != nil {
+			p.end()
+		}
+		return p.failure == nil, p.failure
+	case <-time.After(reportEvery):
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (p *play) conduct(ctx context.Context, from *engine.Play) error {
+	job, err := p.prepare(ctx, p.computation)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go p.renewSeats(ctx)
+	conductor := engine.Conductor{
+		Round: p.round, Threads: p.node.Threads,
+		Cast: func(casting engine.Casting) engine.Company { return p.cast(job, casting) },
+	}
+	asked, due := time.Now(), time.Now().Add(tellEvery)
+	conductor.Due = func() bool {
+		asked = time.Now()
+		return asked.After(due)
+	}
+	tell := func(play *engine.Play) { p.told.Store(&telling{play, p.told.Load().serial + 1}) }
+	conductor.Tell = func(play *engine.Play) {
+		tell(play)
+		took := min(time.Since(asked), tellEvery) + time.Duration(p.packing.Load())
+		due = time.Now().Add(max(tellEvery, tellSeldom*took))
+	}
+	conductor.Progress = func(share float64) { p.progress.Store(math.Float64bits(share)) }
+	result, err := job.Conduct(ctx, from, conductor)
+	if err == nil {
+		tell(result)
+	}
+	return err
+}
+
+func (p *play) cast(job *engine.Job, casting engine.Casting) engine.Company {
+	all := link.Seat{Shards: dispatch.Range{To: job.Shards()}, Casting: casting, Began: p.began}
+	log := p.log.With("run", p.Claim.Run, "lottery", casting.Lottery.Number)
+	company := p.crew.NewCompany(all, job.Roster().Len(), p, log)
+	return engine.Company{Cast: company.Cast, Dismiss: company.Dismiss, Slack: func() int {
+		threads, wait := company.Reach()
+		return threads*int(wait/crew.PerPlay) + job.Alone(casting, threads).Slack()
+	}}
+}
+
+// round has the whole cluster compute a task, unless the play has always had this worker alone.
+func (p *play) round(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	if p.crew.Alone() {
+		return p.roundHere(ctx, *p.order.Load(), task)
+	}
+	order, err := p.order.Load().For(task)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := p.call(ctx, "", order)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Result(ctx)
+}
+
+// Own implements crew.Stagehand.
+func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*troupe.Answer, error) {
+	order := *p.order.Load()
+	p.seated.Store(place.ID, p.node.Instance)
+	s, err := p.seatFor(order, place, cue.Afresh)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { p.dismiss(place.ID) })()
+	return p.follow(s, order, cue)
+}
+
+// Far implements crew.Stagehand.
+func (p *play) Far(ctx context.Context, instance string, cue *link.Cue) (*troupe.Answer, error) {
+	order := *p.order.Load()
+	order.Cue, order.Blobs = cue, nil
+	p.seated.Store(cue.ID, instance)
+	told, err := p.call(ctx, instance, order)
+	if err != nil {
+		return nil, err
+	}
+	answer := new(troupe.Answer)
+	return answer, parallel.Catch(func() error { return answer.UnmarshalBinary(told.Told) })
+}
+
+// Dismiss implements crew.Stagehand. A troupe that misses it expires.
+func (p *play) Dismiss(instance string, seat uint64) {
+	p.seated.Delete(seat)
+	p.post(instance, link.Order{Dismiss: seat})
+}
+
+func (p *play) renewSeats(ctx context.Context) {
+	for parallel.Sleep(ctx, renewEvery) {
+		for seat, instance := range p.seated.Range {
+			p.post(instance.(string), link.Order{Renew: seat.(uint64)})
+		}
+	}
+}
+
+// post gives an order that has no answer, and may be lost.
+func (p *play) post(instance string, order link.Order) {
+	if instance == p.node.Instance {
+		_, _ = p.answerCall(context.Background(), &link.Call{Order: order})
+		return
+	}
+	go func() { _, _ = p.inputs.current().Call(context.Background(), instance, order) }()
+}
