@@ -435,9 +435,10 @@ func TestAFurtherScheduleKeepsTheRestartsOfTheOthers(t *testing.T) {
 
 func TestAMendsInstallsHaveDrawsOfTheirOwn(t *testing.T) {
 	const push = "installs: [{at: 9d, anchors: [K2], share: 50%}]"
+	const other = "installs: [{at: 9d, anchors: [K1, K2], share: 50%}]" // The very same would be a copy.
 	var reached [4]int
 	for _, d := range drawFiles("p.yaml",
-		"groups: [{name: g, count: 800, "+push+"}]\nmends: [{owners: [g], "+push+"}, {owners: [g], "+push+"}]") {
+		"groups: [{name: g, count: 800, "+push+"}]\nmends: [{owners: [g], "+push+"}, {owners: [g], "+other+"}]") {
 		reached[len(d.Behaviours[0].Installs)]++
 	}
 	if slices.Min(reached[:]) < 70 || max(reached[0], reached[3]) > 130 {

@@ -104,7 +104,7 @@ func (r *Roster) isAmbiguous(name string) bool {
 }
 
 // RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order, and that
-// postpone none of their owners' later ones. So a late copy never brings back a date that has slipped.
+// can postpone none of their owners' later ones. Nothing else comes of such copies.
 // Mends have no names, so Extend cannot refuse them as it does a repeat of anything else.
 func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	known := r.manifest.Mends
@@ -121,17 +121,27 @@ func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	return false
 }
 
-// wouldPostpone reports whether any in a range of the mends has a later date than one after them for the same owner.
+// wouldPostpone reports whether any in a range of the mends may name a later date than its owner's next ones.
 func (r *Roster) wouldPostpone(from, to int) bool {
 	known := r.manifest.Mends
 	for i := from; i < to; i++ {
 		for k := to; k < len(known); k++ {
-			if known[i].meets(known[k]) && r.earliest(&r.mends[i]) > r.earliest(&r.mends[k]) {
+			if known[i].meets(known[k]) && r.latest(&r.mends[i]) > r.earliest(&r.mends[k]) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// latest returns about the last date that a mend may name, or the plan's start if that is later.
+func (r *Roster) latest(m *boundMend) (last int64) {
+	p := r.program
+	if m.terms != 0 {
+		last = p.most(p.terms[m.terms].first + termFrom)
+	}
+	p.items(m.recipe[value.Installs], func(install *term) { last = max(last, p.most(install.first+value.InstallAt)) })
+	return last
 }
 
 // Items counts the resolvers, profiles and mends. Every extension raises it.

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"bytes"
 	"slices"
 
 	"golang.org/x/text/unicode/norm"
@@ -129,6 +130,8 @@ type boundMend struct {
 	cells  value.Row
 	recipe recipe
 	terms  ref
+	// copies has a bit for each mend up to this one that promises the same.
+	copies uint64
 }
 
 func (r *Roster) bindMends(b *binder) error {
@@ -140,6 +143,11 @@ func (r *Roster) bindMends(b *binder) error {
 		bound, err := b.mend(m)
 		if err != nil {
 			return fault.BadInputf("mend %d: %w", i+1, err)
+		}
+		for k, other := range r.manifest.Mends[:i+1] {
+			if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {
+				bound.copies |= 1 << k
+			}
 		}
 		r.mends = append(r.mends, bound)
 		for _, owner := range m.Owners {

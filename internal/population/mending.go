@@ -2,6 +2,7 @@ package population
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -41,7 +42,8 @@ func (s *Shard) mendsFor(i int, key draw.Key) uint64 {
 	return s.roster.mendsOf[string(s.appendContact(buf[:0], i, key))]
 }
 
-// promises appends what some mends promise for one resolver, in order of date.
+// promises appends what some mends promise for one resolver, in order of date. A copy of a promise that its
+// owner has made before postpones others like any, but never counts itself. So it brings back no date that has slipped.
 func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 	for m := 0; mends>>m != 0; m++ {
 		if mends>>m&1 == 0 {
@@ -49,7 +51,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 		}
 		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always, share: draw.Billion}
 		d := drawing{program: s.roster.program, roster: s.roster, recipe: &p.recipe, key: key}
-		applies := true
+		original, applies := bits.TrailingZeros64(mends&p.copies), true
 		if p.terms != 0 {
 			terms := d.at(p.terms, key.For(purposeMend))
 			applies = d.applies(terms, termShare)
@@ -62,7 +64,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 		if len(p.fields) > 0 {
 			d.settings(&p.values)
 			// These join the resolver's own installs, so they must not repeat the draws of those, or of each other.
-			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(m)))
+			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(original)))
 			p.values.Anchors = d.keys(d.field(value.Anchors), p.values.Anchors)
 			d.installs(&p.values)
 		}
@@ -70,7 +72,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 		for k := range all {
 			all[k].slip(&p, &d)
 		}
-		if !applies {
+		if !applies || original != m {
 			continue
 		}
 		all = append(all, p)

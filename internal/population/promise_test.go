@@ -1,7 +1,9 @@
 package population_test
 
 import (
+	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -208,6 +210,49 @@ func TestAPromiseSlipsInEveryFormAndForASmallerShare(t *testing.T) {
 			if !reflect.DeepEqual(both, drawAll(mendedClocks(late))) {
 				t.Errorf("%s still holds after %s", forms[0], late)
 			}
+		}
+	}
+}
+
+// Files of one or two promises arrive in any order, and again.
+func TestACopyOfAPromiseOnlyEverPostpones(t *testing.T) {
+	pool := []string{
+		"from: 10d, add_keys: [K2]", "from: 40d, add_keys: [K2]", "from: {uniform: [10d, 60d]}, add_keys: [K2]",
+		"from: 5d, tcp: false", "from: 20d, anchors: [K1, K2]", "installs: [{at: 15d, anchors: [K1, K2]}]",
+		"installs: [{at: 5d, anchors: [K1]}, {at: 50d, anchors: [K1, K2]}]",
+		"installs: [{at: {uniform: [20d, 70d]}, anchors: [K1, K2]}]",
+	}
+	// helped returns when a resolver first gets the new key.
+	helped := func(r *population.Roster) int64 {
+		b, at := drawAll(r)["never-seen"].Behaviours[0], keyset.Never
+		for _, m := range b.Mends {
+			if m.Keys != 0 {
+				at = min(at, m.At)
+			}
+		}
+		for _, install := range b.Installs {
+			if install.Anchors != b.Anchors {
+				at = min(at, install.At)
+			}
+		}
+		return at
+	}
+	for seed := range uint64(150) {
+		dice, known := rand.New(rand.NewPCG(seed, 0)), ""
+		for range 6 {
+			mend := "{owners: [port], " + pool[dice.IntN(len(pool))] + "},"
+			file := mend + strings.Repeat("{owners: [mill], from: 9d, tcp: false},", dice.IntN(2))
+			was, is := mendedClocks(known), mendedClocks(known+file)
+			before, after := helped(was), helped(is)
+			if strings.Contains(known, mend) && (after < before || after == keyset.Never && before != after) {
+				t.Fatalf("after %s a copy of %s moves the key from %d to %d", known, mend, before, after)
+			}
+			source := population.Source{Name: "m.yaml", Data: []byte("mends: [" + file + "]")}
+			extended := must.Have(was.Extend(t.Context(), source))
+			if was.RepeatedBy(extended.Manifest) && !reflect.DeepEqual(drawAll(was), drawAll(is)) {
+				t.Fatalf("after %s nothing is saved of %s, which makes a difference", known, file)
+			}
+			known += file
 		}
 	}
 }

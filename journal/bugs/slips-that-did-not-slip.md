@@ -15,4 +15,4 @@ Found by: reading the rule on slips, and trying each doubt on 40 manual resolver
 
 **Tests.** `TestAPromiseIsNoRepeatIfItPostponesALaterOne`, `TestAPromiseSlipsInEveryFormAndForASmallerShare`.
 
-**Afterwards.** That fix took every promise but an owner's last for a new one, and CI's `TestARepeatedAdditionSavesNothingHoweverLate` failed: a late copy of the first date brought it back. A known promise is now added again only if that postpones a later one.
+**Afterwards.** That fix took every promise but an owner's last for a new one, and CI's `TestARepeatedAdditionSavesNothingHoweverLate` failed: a late copy of the first date brought it back. A known promise is now added again only if that postpones a later one. [That was not enough](copy-of-a-promise-brought-it-back.md).
