@@ -25,11 +25,8 @@ type lane struct {
 // A Band is the least share of some seconds, and the greatest.
 type Band struct{ Least, Most Share }
 
-// With returns the narrowest band that holds both.
-func (b Band) With(other Band) Band { return Band{min(b.Least, other.Least), max(b.Most, other.Most)} }
-
-// Holds reports whether all of another's shares are among its own.
-func (b Band) Holds(other Band) bool { return b.Least <= other.Least && other.Most <= b.Most }
+// Has reports whether a share is in it.
+func (b Band) Has(share Share) bool { return share-b.Least <= b.Most-b.Least }
 
 // bandAt returns one that holds a second's share.
 func (l *lane) bandAt(now int64) Band {

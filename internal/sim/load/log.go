@@ -18,6 +18,10 @@ type Log struct {
 	// Flooded, unless nil, is told of those that a flood adds by itself. There may be thousands between two of the
 	// resolver's events, so it can have the log end with that second.
 	Flooded func(entries int, at int64) (ends bool)
+	// Series of no more than Few tries that end before SinglyUntil may be told as draws, which saves a reader from
+	// drawing their lots again. Open leaves none.
+	Few         int32
+	SinglyUntil int64
 
 	shares      *Shares
 	from, until int64
@@ -31,6 +35,7 @@ type Log struct {
 func (l *Log) Open(shares *Shares, from int64) {
 	l.Tries, l.Draws = l.Tries[:0], l.Draws[:0]
 	l.shares, l.from = shares, from
+	l.SinglyUntil = keyset.Always
 	l.flows, l.until = l.flows[:0], keyset.Never
 	l.stream.Begin(shares, from, &Floods{})
 }
@@ -49,33 +54,42 @@ func (l *Log) Send(t Tries) {
 	}
 	l.Grown(1, int64(t.Last))
 	for i := max(len(l.Tries)-2, 0); i < len(l.Tries) && t.Period > 0; i++ {
-		if l.Tries[i].prolong(t) {
+		if l.Tries[i].prolong(&t) {
 			return
 		}
 	}
-	l.Tries = append(l.Tries, t)
+	l.add(&t)
+}
+
+// add copies field by field. A wider read of what has just been written would wait for all writes before it.
+func (l *Log) add(t *Tries) {
+	l.Tries = append(l.Tries, Tries{})
+	own := &l.Tries[len(l.Tries)-1]
+	own.First, own.Last = t.First, t.Last
+	own.Period, own.Weight = t.Period, t.Weight
+	own.Site, own.Way = t.Site, t.Way
+	own.Doubtful, own.Answered = t.Doubtful, t.Answered
 }
 
 // SendOne is Send for a single try.
-func (l *Log) SendOne(t Tries) {
+func (l *Log) SendOne(t *Tries) {
 	if int64(t.First) >= l.from {
 		l.Grown(1, int64(t.First))
-		l.Tries = append(l.Tries, t)
+		l.add(t)
 	}
 }
 
 // prolong joins a series to the tries, if it continues them.
-func (t *Tries) prolong(next Tries) bool {
+func (t *Tries) prolong(next *Tries) bool {
 	if t.Last+next.Period != next.First || t.Period != next.Period && t.Period != 0 {
 		return false
 	}
-	joined := *t
-	joined.Last, joined.Period = next.Last, next.Period
-	next.First = joined.First
-	if joined == next {
-		*t = joined
+	if t.Weight != next.Weight || t.Site != next.Site || t.Way != next.Way || t.Doubtful != next.Doubtful ||
+		t.Answered != next.Answered {
+		return false
 	}
-	return joined == next
+	t.Last, t.Period = next.Last, next.Period
+	return true
 }
 
 // Draw implements Wire. A first try that is answered needs no draw of its own, and any other becomes a part of that.
@@ -104,6 +118,22 @@ func (l *Log) Contest(at int64, b Band, weight uint32, site uint8, way Way) {
 	}
 	l.Draws = append(l.Draws, Draw{int32(at), b, weight, Aim{Site: site, Way: way}})
 	l.Grown(1, at)
+}
+
+// Spell is Send for a series of answered first tries that TakesSingly.
+func (l *Log) Spell(t *Tries, lots Lots) {
+	if int64(t.Last) < l.from {
+		return
+	}
+	for at := t.From(l.from); at <= int64(t.Last); at += int64(t.Period) {
+		l.Draws = append(l.Draws, Draw{int32(at), Band{lots.Of(at) + 1, All}, t.Weight, Aim{Site: t.Site, Way: t.Way}})
+	}
+	l.Grown(1, int64(t.Last))
+}
+
+// TakesSingly reports whether it does so with a series.
+func (l *Log) TakesSingly(t *Tries) bool {
+	return int64(t.Last) < l.SinglyUntil && int64(t.Last-t.First) < int64(l.Few)*int64(t.Period)
 }
 
 // Sent returns the tries, with those that have become parts of draws.

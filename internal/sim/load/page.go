@@ -30,18 +30,13 @@ func (s Share) Code() Code {
 	return Code(zeros<<shareBits) | Code(s>>zeros)
 }
 
-// CodeAbove is Code, but rounds up.
-func (s Share) CodeAbove() Code {
-	below := Share(1)<<max(bits.Len32(uint32(s))-shareBits, 0) - 1
-	return (s + min(below, All-s)).Code()
-}
-
 // Share returns the one that the code stands for.
 func (c Code) Share() Share {
+	share := max(Share(c%(1<<shareBits))<<(c>>shareBits&31), 1)
 	if c == CodeOfAll {
-		return All
+		share = All
 	}
-	return max(Share(c%(1<<shareBits))<<(c>>shareBits), 1)
+	return share
 }
 
 // A Page holds one lane's shares. Nobody changes it. A nil one drops nothing.

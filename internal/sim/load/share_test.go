@@ -98,14 +98,13 @@ func TestLotsAreEvenAndIndependent(t *testing.T) {
 	}
 }
 
-func TestAShareLiesBetweenTwoCodesThatAreNeighbours(t *testing.T) {
+func TestACodeRoundsAShareDownByLessThanAThousandth(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 10_000 {
 		s := Share(random.Uint32()>>random.IntN(32)) | 1
 		for _, s := range []Share{s, max(All-s+1, 1), s.Code().Share()} {
-			below, above := s.Code().Share(), s.CodeAbove().Share()
-			if below > s || above < s || below == s && above != s || (above-1).Code() > s.Code() {
-				t.Fatalf("%d is put between %d and %d", s, below, above)
+			if below := s.Code().Share(); below > s || s-below > s>>10 || below.Code() != s.Code() {
+				t.Fatalf("%d is rounded to %d", s, below)
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
@@ -49,6 +51,32 @@ func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.Number,
 // Page returns a lane's of some number.
 func (s *Shares) Page(site int, transport keyset.Transport, number int64) *Page {
 	return s.lanes[site][transport].page(number)
+}
+
+// A Leaf is the shares of one way at a site, in one page. They are the product of two, unless the second is nil.
+type Leaf struct{ first, second *Page }
+
+// LeafOf returns that of a second, whatever is guessed.
+func (s *Shares) LeafOf(site int, way Way, now int64) Leaf {
+	udp, tcp := s.Page(site, keyset.UDP, now>>PageBits), s.Page(site, keyset.TCP, now>>PageBits)
+	switch {
+	case way == OverUDP || way == OverBoth && tcp == nil:
+		return Leaf{first: cmp.Or(udp, noDrops)}
+	case way == OverTCP || udp == nil:
+		return Leaf{first: cmp.Or(tcp, noDrops)}
+	}
+	return Leaf{udp, tcp}
+}
+
+// IsOpen reports whether it is not the zero one.
+func (l Leaf) IsOpen() bool { return l.first != nil }
+
+// Share returns that of one of its seconds.
+func (l Leaf) Share(at int64) Share {
+	if l.second != nil {
+		return both(l.first.share(at), l.second.share(at))
+	}
+	return l.first.share(at)
 }
 
 // Close writes all that has been Set before a second into pages.
@@ -151,25 +179,7 @@ func (s *Shares) Try(site int, way Way, now int64, lot Share, most uint8) (_ Ban
 
 func volley(share Share, most uint8) Share { return min(All/share, Share(most)) }
 
-// BandOver returns one that holds the shares of a way at a site, in a span. Where they are guessed, it may not.
-func (s *Shares) BandOver(site int, way Way, span keyset.Span) Band {
-	b := s.BandAt(site, way, span.To-1)
-	for now := span.From; now < span.To; now = now | (PageSeconds - 1) + 1 {
-		b = b.With(s.BandAt(site, way, now))
-	}
-	return b
-}
-
-// Within reports whether it is neither below one share nor above another.
-func (s *Shares) Within(site int, way Way, now int64, least, most Share) bool {
-	if b := s.BandAt(site, way, now); least <= b.Least && b.Most <= most {
-		return true
-	}
-	share := s.Of(site, way, now)
-	return least <= share && share <= most
-}
-
-// BandAt is BandOver for the page of a second.
+// BandAt returns one that holds the shares of a way at a site, in a second's page. Where they are guessed, it may not.
 func (s *Shares) BandAt(site int, way Way, now int64) Band {
 	lanes := &s.lanes[site]
 	if way != OverBoth {

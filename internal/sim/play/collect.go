@@ -1,6 +1,8 @@
 package play
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -48,7 +50,7 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 					late.slow = append(late.slow, beat)
 					for try := range changesOf(beat, end) {
 						tries := &tray[try.At>>load.PageBits&(troupe.Stripes-1)]
-						*tries = append(*tries, try)
+						*tries = troupe.Push(*tries, try)
 						late.tries++
 					}
 				}
@@ -57,15 +59,19 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 	}
 }
 
+// takeLoads does so with a stripe's. It takes the lists of each page together, while its blocks are near.
 func (p *Play) takeLoads(answers []*troupe.Answer, stripe int) {
+	var lists [][]troupe.Point
 	for _, a := range answers {
-		for _, list := range a.Loads[stripe] {
-			for _, point := range list {
-				if page := p.sites[point.Site()].pageOf(point); page.block != nil {
-					page.block.add(point)
-				} else {
-					page.wait(point)
-				}
+		lists = append(lists, a.Loads[stripe]...)
+	}
+	slices.SortFunc(lists, func(a, b []troupe.Point) int { return int(a[0].At>>load.PageBits - b[0].At>>load.PageBits) })
+	for _, list := range lists {
+		for _, point := range list {
+			if page := p.sites[point.Site()].pageOf(point); page.block != nil {
+				page.block.add(point)
+			} else {
+				page.wait(point)
 			}
 		}
 	}

@@ -193,7 +193,7 @@ func (p *page) wait(point troupe.Point) {
 		spare, _ := lists.Get().(*[]troupe.Point)
 		p.waiting = *spare
 	}
-	p.waiting = append(p.waiting, point)
+	p.waiting = troupe.Push(p.waiting, point)
 }
 
 func (s *site) pageOf(p troupe.Point) *page { return &s.pages[int64(p.At)>>load.PageBits-s.first] }

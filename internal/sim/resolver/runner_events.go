@@ -234,10 +234,15 @@ func (u *Runner) repeat(t *Track, kind Event, m *move, before moment) bool {
 		return false
 	}
 	if t.log != nil {
-		t.wire.Send(load.Tries{
+		tries := load.Tries{
 			First: int32(f.due), Last: int32(last), Period: int32(period), Weight: u.firstWeight,
 			Site: u.route.Home, Way: t.way, Answered: uint8(kind) + 1,
-		})
+		}
+		if t.direct && t.log.TakesSingly(&tries) {
+			t.log.Spell(&tries, t.lots[kind&1])
+		} else {
+			t.wire.Send(tries)
+		}
 	}
 	if m.renewed {
 		u.expires = last + m.lifetime

@@ -17,10 +17,18 @@ func (u *Runner) countFirst(t *Track, kind Event, now moment) (weight uint32) {
 
 // tellFirst is given what Tries call Answered.
 func (u *Runner) tellFirst(t *Track, kind Event, now moment, answered uint8) {
-	t.sendOne(load.Tries{
-		First: int32(now), Last: int32(now), Weight: u.countFirst(t, kind, now),
-		Site: u.route.Home, Way: t.way, Answered: answered,
-	})
+	weight := u.countFirst(t, kind, now)
+	if !t.direct || int64(now) >= t.log.SinglyUntil {
+		t.sendOne(&load.Tries{
+			First: int32(now), Last: int32(now), Weight: weight, Site: u.route.Home, Way: t.way, Answered: answered,
+		})
+		return
+	}
+	same := load.Band{Most: load.All}
+	if answered != 0 {
+		same.Least = t.lots[kind&1].Of(int64(now)) + 1
+	}
+	t.log.Contest(int64(now), same, weight, u.route.Home, t.way)
 }
 
 // begin makes the first try of a fetch, which is dropped, and goes on as drawLots does.
@@ -87,7 +95,7 @@ func (u *Runner) pursue(t *Track, f *running, draws draw.Key, spare uint8, other
 // tellTry does so for the one that is due, which loads its site by some way.
 func (t *Track) tellTry(f *running, way load.Way, weight uint32) {
 	if way != 0 && weight > 0 {
-		t.sendOne(load.Tries{First: int32(f.due), Last: int32(f.due), Weight: weight, Site: f.site, Way: way})
+		t.sendOne(&load.Tries{First: int32(f.due), Last: int32(f.due), Weight: weight, Site: f.site, Way: way})
 	}
 }
 

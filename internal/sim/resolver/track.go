@@ -171,11 +171,11 @@ func (t *Track) callerOf(u *Runner) *caller {
 }
 
 // sendOne tells of a single try.
-func (t *Track) sendOne(try load.Tries) {
+func (t *Track) sendOne(try *load.Tries) {
 	if t.direct {
 		t.log.SendOne(try)
 	} else {
-		t.wire.Send(try)
+		t.wire.Send(*try)
 	}
 }
 

@@ -68,13 +68,14 @@ type part struct {
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
 	picked       [1 << 10]int32
 	newlyWatched []uint64
-	lookedUp     [1 << 13]lookedUp
-	told         told
-	flipped      []flip
-	found        Findings
-	outbox       outbox
-	bounds       []bounds
-	counter      load.Count
+	// spelt is room for the draws of a line.
+	spelt   []load.Draw
+	told    told
+	flipped []flip
+	found   Findings
+	outbox  outbox
+	bounds  []bounds
+	counter load.Count
 
 	player fastforward.Player
 	log    load.Log
@@ -164,7 +165,6 @@ func (p *part) begin(ctx context.Context) {
 	}
 	p.pass(p.cue.Frontier)
 	if p.round%(1<<(versionBits-1)) == 0 { // No void ticket may last until its stamp comes round again.
-		clear(p.lookedUp[:])
 		p.siftAll()
 	}
 	for site := range p.bounds {
@@ -206,7 +206,7 @@ func (p *part) hasMuchToDo() bool {
 		}
 	}
 	for i := range p.slotsBefore(cue.Ahead) {
-		work += 1 + len(p.slots[i].stubs)
+		work += 1 + int(p.slots[i].count)
 	}
 	return work*p.peers >= worthSharing
 }

@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
@@ -52,39 +53,36 @@ type bounded struct {
 	// fullest is the most in any of those.
 	singles [keyset.Transports][16]uint32
 	fullest lanes
-	// tickets is nil if it has none.
-	tickets *fold
+	// tickets holds those of each way, or nil if it has none.
+	tickets [load.OverBoth]*fold
 }
 
-// A fold holds the tickets of a page, by the last bits of their second. Its peaks are wrong while it is stale.
+// A fold holds some tickets of a page, by the last bits of their second. Its peak is wrong while it is stale.
 type fold struct {
 	stale bool
-	peaks lanes
-	cells [load.FoldedCells]lanes
+	peak  load.Rate
+	cells [load.FoldedCells]load.Rate
 }
 
-func (f *fold) most(transport int) load.Rate {
+func (f *fold) most() load.Rate {
 	if f == nil {
 		return 0
 	}
 	if f.stale {
-		var udp, tcp load.Rate
-		for i := range f.cells {
-			udp, tcp = max(udp, f.cells[i][keyset.UDP]), max(tcp, f.cells[i][keyset.TCP])
-		}
-		f.stale, f.peaks = false, lanes{udp, tcp}
+		f.stale, f.peak = false, slices.Max(f.cells[:])
 	}
-	return f.peaks[transport]
+	return f.peak
 }
 
-func (b *bounds) addTicket(at int64, way load.Way, amount load.Rate) {
-	page := &b.pages[pageOf(at)-b.first]
-	if page.tickets == nil {
-		page.tickets = takeSpare(&b.spareFolds, 0)
-		*page.tickets = fold{}
+// foldOf returns the cells for the tickets of some way in a second's page, which are about to change.
+func (b *bounds) foldOf(at int64, way load.Way) []load.Rate {
+	f := &b.pages[pageOf(at)-b.first].tickets[way-1]
+	if *f == nil {
+		*f = takeSpare(&b.spareFolds, 0)
+		**f = fold{}
 	}
-	page.tickets.cells[at&(load.FoldedCells-1)].add(way, amount)
-	page.tickets.stale, b.grown = true, true
+	(*f).stale, b.grown = true, true
+	return (*f).cells[:]
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }
@@ -95,8 +93,10 @@ func (b *bounds) pass(frontier int64) {
 		for transport := range keyset.Transports {
 			b.flowing[transport] += b.pages[0].steps[transport]
 		}
-		if f := b.pages[0].tickets; f != nil {
-			b.spareFolds = append(b.spareFolds, f)
+		for _, f := range b.pages[0].tickets {
+			if f != nil {
+				b.spareFolds = append(b.spareFolds, f)
+			}
 		}
 		b.pages = b.pages[1:]
 	}
@@ -177,7 +177,8 @@ func (p *part) tellBounds(site int) {
 		for i := 0; i < len(pages) && grain >= 0; i++ {
 			page := &pages[i]
 			flowing += page.steps[transport]
-			bound := max(flowing+page.tries[transport]+page.fullest[transport]+page.tickets.most(transport), grain)
+			tickets := page.tickets[transport].most() + page.tickets[load.OverBoth-1].most()
+			bound := max(flowing+page.tries[transport]+page.fullest[transport]+tickets, grain)
 			if bound > grain && grain > 0 {
 				bound += grain - 1 - (bound-1)%grain
 			}

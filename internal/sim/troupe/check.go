@@ -1,8 +1,9 @@
 package troupe
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -55,45 +56,28 @@ func (p *part) check() {
 
 func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 	p.flipped = p.flipped[:0]
-	var bands [plan.MaxSites << siteShift]codes
-	for from := 0; from < len(s.stubs); from += len(p.picked) {
+	drops := func(site int) bool { return p.shares.BandAt(site, load.OverBoth, zero).Least != load.All }
+	if s.count == 0 || s.doubts == 0 && !slices.ContainsFunc(p.dropping, drops) {
+		return
+	}
+	var leaves [plan.MaxSites << siteShift]load.Leaf
+	for from := 0; from < int(s.count); from += len(p.picked) {
 		count := 0
-		for i, stub := range s.stubs[from:min(from+len(p.picked), len(s.stubs))] {
-			p.picked[count%len(p.picked)] = int32(from + i)
-			if doubts.Has(stub.second()) {
-				count++
-			}
+		for i, stub := range s.stubs[from:min(from+len(p.picked), int(s.count))] {
+			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
+			count += doubts.Bit(stub.second())
 		}
 		for _, i := range p.pick(s, count) {
-			t, at := &s.tickets[i], zero+s.stubs[i].second()
-			band := &bands[uint8(t.stamp)]
-			if band.most == 0 {
-				span := keyset.Span{From: max(zero, p.cue.Frontier), To: min(zero+load.PageSeconds, p.cue.Window)}
-				*band = codesAround(p.shares.BandOver(int(t.site()), t.way(), span))
+			t, second := &s.tickets[i], s.stubs[i].second()
+			leaf := &leaves[uint8(t.lane())]
+			if !leaf.IsOpen() {
+				*leaf = p.shares.LeafOf(int(t.lane().Site()), t.lane().Way(), zero)
 			}
-			if !t.holds(*band) && !t.holds(p.lookUp(t, at)) && !p.isVoid(s, int(i)) {
-				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(at)})
+			if !t.Has(leaf.Share(second)) && !p.isVoid(s, int(i)) {
+				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(zero + second)})
 			}
 		}
 	}
-}
-
-// A lookedUp is the codes around a share, which most tickets of a storm have in common with many others.
-type lookedUp struct {
-	at int32
-	// stamp has the round for a version.
-	stamp uint32
-	codes
-}
-
-func (p *part) lookUp(t *ticket, at int64) codes {
-	stamp := stampOf(p.round, t.site(), t.way())
-	known := &p.lookedUp[(uint(at)+uint(uint8(stamp))*157)%uint(len(p.lookedUp))]
-	if known.at != int32(at) || known.stamp != stamp {
-		share := p.shares.Of(int(t.site()), t.way(), at)
-		*known = lookedUp{int32(at), stamp, codesAround(load.Band{Least: share, Most: share})}
-	}
-	return known.codes
 }
 
 // secondsWith returns how many of a page's first seconds it takes to have some number of its flips.

@@ -15,55 +15,82 @@ type outbox struct {
 	bounds []Point
 	// recent may hold where a point is in its stripe, by a hash of all but its amount. Most tries of a storm join one,
 	// and most that are withdrawn are sent again at once.
-	recent [1 << 13]int32
-	used   bool
-	// sheets adds up the tries of the page at hand, by their site and way. written lists those that have any.
-	sheets  [plan.MaxSites << 2]*sheet
-	written []uint8
+	recent [1 << 11]struct {
+		at, place int32
+		figure    Figure
+	}
+	used bool
+	// sheets adds up the tries of the page at hand, by their lane. opened lists those that have any.
+	sheets [plan.MaxSites << siteShift]sheet
+	opened []Figure
+	// spareCells holds empty ones for a page. pages holds a list for each that has ended, and room is what is left of
+	// the piece of memory that they fill. spent holds all those pieces, and spareRoom those of earlier rounds.
+	spareCells       []*[load.PageSeconds]load.Rate
+	pages            [][]Point
+	room             []Point
+	spent, spareRoom [][]Point
 }
 
+// A sheet has a cell for each second of a page, or else those of a fold.
 type sheet struct {
-	written bool
-	seconds load.Seconds
-	amounts [load.PageSeconds]load.Rate
+	cells   []load.Rate
+	seconds *load.Seconds
 }
 
-func (o *outbox) addInPage(second int64, site uint8, way load.Way, amount load.Rate) {
-	name := uint8(figureOf(site, way))
-	s := o.sheets[name]
-	if s == nil || !s.written {
-		s = o.openSheet(name)
-	}
+func (s *sheet) add(second int64, amount load.Rate) {
+	s.cells[int(second)&(len(s.cells)-1)] += amount
 	s.seconds.Add(second)
-	s.amounts[second] += amount
 }
 
-func (o *outbox) openSheet(name uint8) *sheet {
-	if o.sheets[name] == nil {
-		o.sheets[name] = new(sheet)
+// open gives a lane's sheet some cells. If those are nil, it gets its own, and endPage makes points of them.
+func (o *outbox) open(lane Figure, cells []load.Rate) {
+	s := &o.sheets[uint8(lane)]
+	if cells == nil {
+		cells = takeSpare(&o.spareCells, 0)[:]
 	}
-	o.sheets[name].written, o.written = true, append(o.written, name)
-	return o.sheets[name]
+	if s.seconds == nil {
+		s.seconds = new(load.Seconds)
+	}
+	s.cells, o.opened = cells, append(o.opened, lane)
 }
 
-// endPage makes points of the sheets, for a page that begins at some second.
+// endPage closes the sheets, for a page that begins at some second.
 func (o *outbox) endPage(zero int64) {
-	list := &o.loads[pageOf(zero)&(Stripes-1)]
-	for _, name := range o.written {
-		s := o.sheets[name]
-		for word, seconds := range s.seconds {
-			for ; seconds != 0; seconds &= seconds - 1 {
-				second := word*64 + bits.TrailingZeros64(seconds)
-				if amount := s.amounts[second]; amount != 0 {
-					*list = append(*list, Point{amount, int32(zero) + int32(second), Figure(name)})
-				}
-				s.amounts[second] = 0
-			}
+	for _, lane := range o.opened {
+		s := &o.sheets[uint8(lane)]
+		if len(s.cells) == load.PageSeconds {
+			cells := (*[load.PageSeconds]load.Rate)(s.cells)
+			o.read(cells, s.seconds, Point{At: int32(zero), Figure: lane})
+			o.spareCells = append(o.spareCells, cells)
 		}
-		s.written, s.seconds = false, load.Seconds{}
-		o.used = true
+		s.cells, *s.seconds = nil, load.Seconds{}
 	}
-	o.written = o.written[:0]
+	o.opened = o.opened[:0]
+}
+
+// read makes a list of the points in some seconds of a page, given its first. It leaves the cells empty.
+func (o *outbox) read(cells *[load.PageSeconds]load.Rate, seconds *load.Seconds, first Point) {
+	const pagesInPiece = 4
+	if len(o.room) <= load.PageSeconds {
+		if len(o.spareRoom) == 0 {
+			o.spareRoom = append(o.spareRoom, make([]Point, pagesInPiece*load.PageSeconds))
+		}
+		last := len(o.spareRoom) - 1
+		o.room, o.spareRoom = o.spareRoom[last], o.spareRoom[:last]
+		o.spent = append(o.spent, o.room)
+	}
+	list, count := o.room, 0
+	for word, rest := range seconds {
+		for ; rest != 0; rest &= rest - 1 {
+			second := (word*64 + bits.TrailingZeros64(rest)) & (load.PageSeconds - 1)
+			list[count] = Point{cells[second], first.At + int32(second), first.Figure}
+			count += oneIf(cells[second] != 0)
+			cells[second] = 0
+		}
+	}
+	if count > 0 {
+		o.pages, o.room = append(o.pages, list[:count:count]), list[count:]
+	}
 }
 
 func (o *outbox) add(at int64, figure Figure, amount load.Rate) {
@@ -71,30 +98,35 @@ func (o *outbox) add(at int64, figure Figure, amount load.Rate) {
 	if figure.Period() != 0 {
 		list = &o.loads[Stripes+at>>load.PageBits&(Stripes-1)]
 	}
-	place := &o.recent[(uint32(at)+uint32(figure)*0x9e3779b1>>16)%uint32(len(o.recent))]
-	if int(*place) < len(*list) {
-		if p := &(*list)[*place]; p.At == int32(at) && p.Figure == figure {
+	known := &o.recent[(uint32(at)+uint32(figure)*0x9e3779b1>>16)%uint32(len(o.recent))]
+	if known.at == int32(at) && known.figure == figure && int(known.place) < len(*list) {
+		if p := &(*list)[known.place]; p.At == int32(at) && p.Figure == figure {
 			p.Amount += amount
 			return
 		}
 	}
-	*place, o.used = int32(len(*list)), true
-	if len(*list) == cap(*list) {
-		*list = slices.Grow(*list, max(len(*list), 16))
+	known.at, known.figure = int32(at), figure
+	known.place, o.used = int32(len(*list)), true
+	*list = Push(*list, Point{amount, int32(at), figure})
+}
+
+// Push is append for a list that may grow long. It leaves less garbage on the way.
+func Push(list []Point, p Point) []Point {
+	if len(list) == cap(list) {
+		list = slices.Grow(list, max(len(list)+1, 16))
 	}
-	*list = append(*list, Point{amount, int32(at), figure})
+	return append(list, p)
 }
 
 // sift drops the points that have come to nothing.
 func (o *outbox) sift() {
 	for stripe := 0; stripe < len(o.loads) && o.used; stripe++ {
-		kept := o.loads[stripe][:0]
-		for _, p := range o.loads[stripe] {
-			if p.Amount != 0 {
-				kept = append(kept, p)
-			}
+		list, kept := o.loads[stripe], 0
+		for _, p := range list {
+			list[kept] = p
+			kept += oneIf(p.Amount != 0)
 		}
-		o.loads[stripe] = kept
+		o.loads[stripe] = list[:kept]
 	}
 }
 
@@ -107,8 +139,13 @@ func (o *outbox) handIn(a *Answer) {
 			a.Beats[stripe], o.loads[Stripes+stripe] = append(a.Beats[stripe], list), list[:0]
 		}
 	}
+	for _, list := range o.pages {
+		a.Loads[list[0].stripe()] = append(a.Loads[list[0].stripe()], list)
+	}
 	if len(o.bounds) > 0 {
 		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]
 	}
+	o.spareRoom, o.spent = append(o.spareRoom, o.spent...), o.spent[:0]
+	o.pages, o.room = o.pages[:0], nil
 	o.used = false
 }

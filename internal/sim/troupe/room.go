@@ -89,10 +89,10 @@ func (p *part) tidyRack() {
 	for i := range p.slots {
 		s := &p.slots[i]
 		p.sift(s, (p.firstSlot+int64(i))<<load.PageBits)
-		if room := roomFor(len(s.stubs)); room < cap(s.stubs) {
-			s.roll = newRoll(room).with(s.roll)
+		if room := roomFor(int(s.count)); room < len(s.stubs) {
+			s.moveTo(newRoll(room))
 		}
-		p.ticketRoom += cap(s.stubs)
+		p.ticketRoom += len(s.stubs)
 	}
 }
 

@@ -94,14 +94,14 @@ func (p *part) extendLog(place int32, horizon int64) {
 			p.enter(&l)
 		}
 	}
-	for _, d := range p.log.Draws {
-		if p.silent {
-			d.Weight = 0
-		}
-		if int64(d.At) < horizon {
-			p.issue(place, d)
-		}
+	draws := p.log.Draws
+	if horizon < p.Until {
+		draws = slices.DeleteFunc(draws, func(d load.Draw) bool { return int64(d.At) >= horizon })
 	}
+	for i := 0; i < len(draws) && p.silent; i++ {
+		draws[i].Weight = 0
+	}
+	p.issue(place, draws)
 }
 
 // enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
@@ -109,7 +109,9 @@ func (p *part) enter(l *line) {
 	w := &p.watches[l.Site]
 	covered := w.covers(l, p.cue.Frontier)
 	switch {
-	case int64(l.First) >= p.cue.Horizon && (!covered || l.Period != load.Flowing && !p.isShort(l)):
+	case p.isShort(l, covered) && (covered || int64(l.First) < p.spellsUntil):
+		p.spell(l)
+	case int64(l.First) >= p.cue.Horizon && (!covered || l.Period != load.Flowing):
 		p.postpone(l)
 	case !p.tellLine(l, w.all):
 		p.vouch(l, p.trusts[l.Site].doubted, false)

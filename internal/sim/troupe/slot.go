@@ -8,29 +8,18 @@ import (
 
 // A ticket is a try, a draw, or both. It is void once its actor has another version.
 type ticket struct {
-	// It goes the same way with all the shares of its codes, and perhaps with a few beside those.
-	codes
+	// It goes the same way with all the shares of its band.
+	load.Band
 	weight uint32
-	// stamp holds the last bits of the version, above the site and the way.
+	// stamp holds the last bits of the version, above the lane.
 	stamp uint32
 }
 
-// codes is a short form of a load.Band.
-type codes struct{ least, most load.Code }
-
-// codesAround returns the narrowest that hold one.
-func codesAround(b load.Band) codes { return codes{b.Least.Code(), b.Most.CodeAbove()} }
-
-func (c codes) holds(other codes) bool { return c.least <= other.least && other.most <= c.most }
-
 const versionBits = 24
 
-func stampOf(version uint32, site uint8, way load.Way) uint32 {
-	return version<<(32-versionBits) | uint32(site)<<2 | uint32(way)
-}
+func stampOf(version uint32) uint32 { return version << (32 - versionBits) }
 
-func (t *ticket) site() uint8   { return uint8(t.stamp) >> 2 }
-func (t *ticket) way() load.Way { return load.Way(t.stamp & 3) }
+func (t *ticket) lane() Figure { return Figure(uint8(t.stamp)) }
 
 // A stub is all that most rounds read of a ticket: its actor's place, above its second in the page.
 type stub uint32
@@ -40,29 +29,31 @@ const mostInPart = 1<<(32-load.PageBits) - 1
 func (s stub) place() int32  { return int32(s >> load.PageBits) }
 func (s stub) second() int64 { return int64(s % load.PageSeconds) }
 
-// A roll is some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.
+// A roll is room for some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.
 type roll struct {
 	stubs   []stub
 	tickets []ticket
 }
 
-func newRoll(room int) roll { return roll{make([]stub, 0, room), make([]ticket, 0, room)} }
-
-func (r roll) with(more roll) roll {
-	return roll{append(r.stubs, more.stubs...), append(r.tickets, more.tickets...)}
-}
-
-func (r *roll) cut(length int) { r.stubs, r.tickets = r.stubs[:length], r.tickets[:length] }
+func newRoll(room int) roll { return roll{make([]stub, room), make([]ticket, room)} }
 
 // A slot holds the tickets of one page.
 type slot struct {
 	roll
-	// The first so many have been told, and some of those withdrawn.
-	told, withdrawn int32
+	// It has so many, of which the first have been told, and some of those withdrawn.
+	count, told, withdrawn int32
 	// swept is the round in which the void ones were last withdrawn.
 	swept uint32
+	// doubts is zero unless it has had any that needs a drop.
+	doubts load.Share
 	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
 	watched uint64
+}
+
+func (s *slot) moveTo(other roll) {
+	copy(other.stubs, s.stubs[:s.count])
+	copy(other.tickets, s.tickets[:s.count])
+	s.roll = other
 }
 
 // A rack is the slots of a part.
@@ -88,11 +79,11 @@ func (r *rack) pass(frontier int64) {
 }
 
 func (r *rack) free(used roll) {
-	if room := cap(used.stubs); r.frugal {
+	if room := len(used.stubs); r.frugal {
 		r.ticketRoom -= room
 	} else if room > 0 {
 		spare := r.sparesOf(room)
-		*spare = append(*spare, roll{used.stubs[:0], used.tickets[:0]})
+		*spare = append(*spare, used)
 	}
 }
 
@@ -116,9 +107,8 @@ func (r *rack) enlarge(s *slot, tickets int) {
 	} else {
 		larger, r.ticketRoom = newRoll(room), r.ticketRoom+room
 	}
-	larger = larger.with(s.roll)
 	r.free(s.roll)
-	s.roll = larger
+	s.moveTo(larger)
 }
 
 // slotsBefore returns those that begin before a second.

@@ -6,23 +6,29 @@ import (
 
 // Tickets are told as Ahead comes to their page, and withdrawn by going through those pages. No actor keeps its own.
 
-func (p *part) issue(place int32, d load.Draw) {
-	s := p.slotOf(pageOf(int64(d.At)))
-	if len(s.stubs) == cap(s.stubs) {
-		p.makeRoom(s, int64(d.At)&-load.PageSeconds)
+// issue makes tickets of an actor's draws.
+func (p *part) issue(place int32, draws []load.Draw) {
+	owner, stamp := stub(place)<<load.PageBits, stampOf(p.versions[place])
+	for i := range draws {
+		d := &draws[i]
+		s := p.slotOf(pageOf(int64(d.At)))
+		if int(s.count) >= len(s.stubs) {
+			p.makeRoom(s, int64(d.At)&-load.PageSeconds)
+		}
+		s.stubs[s.count] = owner | stub(d.At)%load.PageSeconds
+		s.tickets[s.count] = ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))}
+		s.count++
+		s.doubts |= ^d.Most
 	}
-	within := codes{d.Least.CodeAbove(), d.Most.Code()}
-	s.stubs = append(s.stubs, stub(place)<<load.PageBits|stub(d.At)%load.PageSeconds)
-	s.tickets = append(s.tickets, ticket{within, d.Weight, stampOf(p.versions[place], d.Site, d.Way)})
 }
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
 func (p *part) makeRoom(s *slot, zero int64) {
-	const least, small = 16, 1 << 12
-	if len(s.stubs) > 2*len(p.actors) || p.isTight() {
+	const least, small = 16, 1 << 10
+	if int(s.count) > 2*len(p.actors) || p.isTight() {
 		p.sift(s, zero)
 	}
-	switch length, room := len(s.stubs), cap(s.stubs); {
+	switch length, room := int(s.count), len(s.stubs); {
 	case length+p.growth(length) < room:
 	case p.isTight():
 		p.enlarge(s, length+p.growth(length)+1)
@@ -34,24 +40,38 @@ func (p *part) makeRoom(s *slot, zero int64) {
 }
 
 func (p *part) isVoid(s *slot, i int) bool {
-	return (s.tickets[i].stamp^stampOf(p.versions[s.stubs[i].place()], 0, 0))>>(32-versionBits) != 0
+	return (s.tickets[i].stamp^stampOf(p.versions[s.stubs[i].place()]))>>(32-versionBits) != 0
 }
 
 // sift drops the tickets of a slot that are final, and the void ones that need no withdrawing.
 func (p *part) sift(s *slot, zero int64) {
-	kept, told := 0, int32(0)
-	for i, stub := range s.stubs {
-		if zero+stub.second() < p.cue.Frontier || stub.place() == p.nowhere || i >= int(s.told) && p.isVoid(s, i) {
-			continue
-		}
+	kept, from := 0, p.cue.Frontier-zero
+	for i, stub := range s.stubs[:s.told] {
 		s.stubs[kept], s.tickets[kept] = stub, s.tickets[i]
-		kept++
-		if i < int(s.told) {
-			told++
-		}
+		kept += oneIf(stub.second() >= from) & oneIf(stub.place() != p.nowhere)
 	}
-	s.cut(kept)
-	s.told, s.withdrawn = told, 0
+	s.count = p.moveUp(s, kept, from)
+	s.told, s.withdrawn = int32(kept), 0
+}
+
+// moveUp puts those tickets of a slot at some place that have not been told, and are neither void nor before a second
+// of the page. It returns where they end. Nothing branches on a ticket, so the waits for their versions overlap.
+func (p *part) moveUp(s *slot, kept int, from int64) int32 {
+	stubs, tickets := s.stubs[:s.count], s.tickets[:s.count]
+	versions := p.versions
+	for i := int(s.told); i < len(stubs); i++ {
+		stub, t := stubs[i], tickets[i]
+		stubs[kept], tickets[kept] = stub, t
+		kept += oneIf(stub.second() >= from) & oneIf((t.stamp^stampOf(versions[stub.place()]))>>(32-versionBits) == 0)
+	}
+	return int32(kept)
+}
+
+func oneIf(so bool) (one int) {
+	if so {
+		one = 1
+	}
+	return one
 }
 
 func (p *part) siftAll() {
@@ -68,16 +88,11 @@ func (p *part) sweep() {
 		if s.swept < p.voided {
 			p.withdraw(s, zero)
 		}
-		kept := int(s.told)
-		for k := kept; k < len(s.stubs); k++ {
-			if !p.isVoid(s, k) {
-				p.tell(s, k, zero, 1)
-				s.stubs[kept], s.tickets[kept] = s.stubs[k], s.tickets[k]
-				kept++
-			}
+		if s.told < s.count {
+			s.count = p.moveUp(s, int(s.told), p.cue.Frontier-zero)
+			p.tell(s, zero, s.stubs[s.told:s.count], s.tickets[s.told:s.count])
 		}
-		s.cut(kept)
-		s.told, s.swept = int32(kept), p.round
+		s.told, s.swept = s.count, p.round
 		p.outbox.endPage(zero)
 		if 2*s.withdrawn > s.told {
 			p.sift(s, zero)
@@ -87,13 +102,16 @@ func (p *part) sweep() {
 
 func (p *part) withdraw(s *slot, zero int64) {
 	for from := 0; from < int(s.told); from += len(p.picked) {
-		count := p.pickVoid(s, from)
-		for _, i := range p.pick(s, count) {
-			p.tell(s, int(i), zero, -1)
+		picked := p.pick(s, p.pickVoid(s, from))
+		for _, i := range picked {
+			t, second := &s.tickets[i], s.stubs[i].second()
+			if zero+second >= p.cue.Frontier {
+				p.sheetOf(s, zero, t.lane()).add(second, -load.Rate(t.weight))
+			}
 			s.stubs[i] = stub(p.nowhere) << load.PageBits
-			s.tickets[i] = ticket{codes{0, load.CodeOfAll}, 0, stampOf(0, 0, load.OverUDP)}
+			t.Band, t.weight = load.Band{Most: load.All}, 0
 		}
-		s.withdrawn += int32(count)
+		s.withdrawn += int32(len(picked))
 	}
 }
 
@@ -127,15 +145,28 @@ func (p *part) pick(s *slot, count int) []int32 {
 	return p.picked[:count]
 }
 
-// tell adds a ticket's try so many times: -1 withdraws it.
-func (p *part) tell(s *slot, i int, zero int64, sign load.Rate) {
-	t, second := &s.tickets[i], s.stubs[i].second()
-	switch amount := sign * load.Rate(t.weight); {
-	case amount == 0 || zero+second < p.cue.Frontier:
-	case s.watched>>t.site()&1 == 1:
-		p.outbox.addInPage(second, t.site(), t.way(), amount)
-	default:
-		p.bounds[t.site()].addTicket(zero+second, t.way(), amount)
+// tell adds the tries of some of a slot's tickets, none of which is final.
+func (p *part) tell(s *slot, zero int64, stubs []stub, tickets []ticket) {
+	for i, stub := range stubs {
+		t := &tickets[i]
+		p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
+	}
+}
+
+// sheetOf returns where the tries of a lane go in a slot's page, which is the one at hand.
+func (p *part) sheetOf(s *slot, zero int64, lane Figure) *sheet {
+	sheet := &p.outbox.sheets[uint8(lane)]
+	if sheet.cells == nil {
+		p.openSheet(s, zero, lane)
+	}
+	return sheet
+}
+
+func (p *part) openSheet(s *slot, zero int64, lane Figure) {
+	if s.watched>>lane.Site()&1 == 1 {
+		p.outbox.open(lane, nil)
+	} else {
+		p.outbox.open(lane, p.bounds[lane.Site()].foldOf(zero, lane.Way()))
 	}
 }
 
@@ -156,8 +187,9 @@ func (p *part) watchTickets() {
 		s := p.slotOf(page)
 		s.watched |= sites
 		for k := 0; k < int(s.told) && sites != 0; k++ {
-			if sites>>s.tickets[k].site()&1 == 1 {
-				p.tell(s, k, page<<load.PageBits, 1)
+			t, second := &s.tickets[k], s.stubs[k].second()
+			if sites>>t.lane().Site()&1 == 1 && page<<load.PageBits+second >= p.cue.Frontier {
+				p.sheetOf(s, page<<load.PageBits, t.lane()).add(second, load.Rate(t.weight))
 			}
 		}
 		p.outbox.endPage(page << load.PageBits)

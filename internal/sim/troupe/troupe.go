@@ -54,6 +54,10 @@ type Troupe struct {
 	trusts  []trust
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
+	// dropping lists the sites that do so in the window.
+	dropping []int
+	// Short lines that begin before spellsUntil become tickets at once.
+	spellsUntil int64
 	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
 	checked int64
 	doubts  []load.Seconds
@@ -99,10 +103,15 @@ func (t *Troupe) take(cue *Cue) {
 		t.shares.Revise(r)
 	}
 	t.findDoubts()
+	t.dropping, t.spellsUntil = t.dropping[:0], cue.Horizon+VolumeSeconds(t.ttl)
 	for site, orders := range cue.Sites {
 		t.shares.Guess(site, orders.Guess)
 		t.watches[site].follow(orders.Watch, cue.Frontier)
-		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
+		drop := t.shares.NextDrop(site, load.OverBoth, cue.Frontier)
+		t.calm[site] = max(min(drop, t.Until), cue.Ahead)
+		if drop < cue.Window {
+			t.dropping = append(t.dropping, site)
+		}
 	}
 	t.distrust()
 }

@@ -164,6 +164,7 @@ func (p *part) run(place int32, from int64) bool {
 		p.left = min(runnersReach, p.furthest)
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
+	p.log.Few, p.log.SinglyUntil = p.fewAt(u.Home(), true), p.spellsUntil
 	p.player.RunOn(u, limit, &p.log, from)
 	return u.Next() >= p.ahead
 }

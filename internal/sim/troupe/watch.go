@@ -56,7 +56,8 @@ func (p *part) tellLine(l *line, spans []keyset.Span) (done bool) {
 		return false
 	}
 	p.found.Watched++
-	done = (l.Period == load.Flowing || !l.told && p.isShort(l)) && p.watches[l.Site].covers(l, p.cue.Frontier)
+	covered := p.watches[l.Site].covers(l, p.cue.Frontier)
+	done = covered && (l.Period == load.Flowing || !l.told && p.isShort(l, true))
 	if done && l.Period != load.Flowing {
 		p.spell(l)
 	} else if p.tellTries(&l.Tries, spans, 1) && !l.told {
@@ -70,24 +71,37 @@ func overlaps(l *line, spans []keyset.Span) bool {
 	return len(spans) > 0 && int64(l.Last) >= spans[0].From && int64(l.First) < spans[len(spans)-1].To
 }
 
-// isShort reports whether a line's tries cost less as tickets. Many would need one anyway, while an overload lasts.
-func (p *part) isShort(l *line) bool {
+// isShort reports whether a line's tries cost less as tickets.
+func (p *part) isShort(l *line, watched bool) bool {
+	return l.Period != load.Flowing && l.Last-l.First <= (p.fewAt(l.Site, watched)-1)*l.Period
+}
+
+// fewAt returns how many such a line has at most. Where they are watched, many would need a ticket anyway, while an
+// overload lasts.
+func (p *part) fewAt(site uint8, watched bool) int32 {
 	const few, inOverload = 2, 8
-	return l.Last-l.First <= (few-1)*l.Period ||
-		l.Last-l.First < int32(min(p.each, inOverload))*l.Period && p.trusts[l.Site].lasts
+	if watched && p.trusts[site].lasts {
+		return int32(min(p.each, inOverload))
+	}
+	return few
 }
 
 // spell issues a ticket for each try of a line.
 func (p *part) spell(l *line) {
-	d := load.Draw{Band: load.Band{Most: load.All}, Weight: l.Weight, Aim: load.Aim{Site: l.Site, Way: l.Way}}
-	lots := p.shares.Lots(p.keys[l.place], l.Answered-1)
-	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
-		if l.Answered != 0 {
-			d.Least = lots.Of(at) + 1
-		}
-		d.At = int32(at)
-		p.issue(l.place, d)
+	var lots load.Lots
+	if l.Answered != 0 {
+		lots = p.shares.Lots(p.keys[l.place], l.Answered-1)
 	}
+	draws := p.spelt[:0]
+	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
+		same := load.Band{Most: load.All}
+		if l.Answered != 0 {
+			same.Least = lots.Of(at) + 1
+		}
+		draws = append(draws, load.Draw{At: int32(at), Band: same, Weight: l.Weight, Aim: load.Aim{Site: l.Site, Way: l.Way}})
+	}
+	p.issue(l.place, draws)
+	p.spelt = draws
 }
 
 // tellTries adds those that lie in some spans so many times: -1 withdraws them. It reports whether there are any.
