@@ -65,7 +65,8 @@ func (p *Play) takeLoads(answers []*troupe.Answer, stripe int) {
 	for _, a := range answers {
 		lists = append(lists, a.Loads[stripe]...)
 	}
-	slices.SortFunc(lists, func(a, b []troupe.Point) int { return int(a[0].At>>load.PageBits - b[0].At>>load.PageBits) })
+	pageOf := func(list []troupe.Point) int { return int(list[0].At >> load.PageBits) }
+	slices.SortFunc(lists, func(a, b []troupe.Point) int { return pageOf(a) - pageOf(b) })
 	for _, list := range lists {
 		for _, point := range list {
 			if page := p.sites[point.Site()].pageOf(point); page.block != nil {

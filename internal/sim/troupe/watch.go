@@ -92,13 +92,13 @@ func (p *part) spell(l *line) {
 	if l.Answered != 0 {
 		lots = p.shares.Lots(p.keys[l.place], l.Answered-1)
 	}
-	draws := p.spelt[:0]
+	draws, aim := p.spelt[:0], load.Aim{Site: l.Site, Way: l.Way}
 	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
 		same := load.Band{Most: load.All}
 		if l.Answered != 0 {
 			same.Least = lots.Of(at) + 1
 		}
-		draws = append(draws, load.Draw{At: int32(at), Band: same, Weight: l.Weight, Aim: load.Aim{Site: l.Site, Way: l.Way}})
+		draws = append(draws, load.Draw{At: int32(at), Band: same, Weight: l.Weight, Aim: aim})
 	}
 	p.issue(l.place, draws)
 	p.spelt = draws
