@@ -41,7 +41,7 @@ type Company struct {
 func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads int, room int64) (*troupe.Troupe, error) {
 	config := troupe.Config{
 		Root: j.root, Schedule: j.schedule, Roster: j.roster, Lottery: c.Lottery, Until: c.Until,
-		Size: positions.To - positions.From, Threads: threads, Room: room,
+		Size: positions.To - positions.From, Threads: threads, Room: room, Recurs: j.plan.Limits != nil,
 	}
 	for position := range j.Shards() {
 		switch shard := j.shardAt(position); {

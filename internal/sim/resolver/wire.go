@@ -22,6 +22,9 @@ func (r *Resolver) Behaviour() *population.Behaviour { return r.behaviour }
 // Validates reports whether it has any use for the key set at present.
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
 
+// InDoubt reports whether the lottery with the most load counts more for it at present.
+func (r *Resolver) InDoubt() bool { return r.inDoubt() }
+
 // tell gives the wire a fetch's present try, at a site.
 func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way load.Way, how telling) {
 	if how.wire == nil {

@@ -24,6 +24,8 @@ type cast struct {
 	caches map[population.Met]*cache
 	// unknown is the most that the resolvers without any behaviour could send, if that counts.
 	unknown load.Rate
+	// stock may be nil.
+	stock *stock
 }
 
 // A cache is played for its history alone. Its load is that of another actor, like anybody's.
@@ -145,19 +147,22 @@ func (t *Troupe) callCache(met population.Met, byDepth *[]call) error {
 	return nil
 }
 
-// deal makes a tier. Each part gets a few neighbours at a time, so that all have about the same to do in any round.
+// neighbours is how many a part gets at a time: few, so that all have about the same to do in any round.
+const neighbours = 16
+
+// deal makes a tier.
 func (t *Troupe) deal(calls []call) {
-	const fewestInPart, atOnce = 1 << 10, 16
+	const fewestInPart = 1 << 10
 	count := 0
 	for _, c := range calls {
 		count += len(c.roles)
 	}
 	tier := make([]*part, min(count/fewestInPart+1, max(t.Threads, 2*count/mostInPart+1)))
 	parallel.For(len(tier), func(number int) {
-		part, place := newPart(t, count/len(tier)+atOnce, len(tier)), 0
+		part, place := newPart(t, count/len(tier)+neighbours, len(tier)), 0
 		for _, c := range calls {
 			for i, r := range c.roles {
-				own := (place+i)/atOnce%len(tier) == number
+				own := (place+i)/neighbours%len(tier) == number
 				for ; len(c.uses) > 0 && c.uses[0].place == int32(i); c.uses = c.uses[1:] {
 					if met := c.uses[0].cache; own {
 						part.clients[met] = append(part.clients[met], int32(len(part.actors)))

@@ -33,6 +33,8 @@ type Config struct {
 	// Threads is the most that work at once, and Room the bytes that it may spend on being quicker.
 	Threads int
 	Room    int64
+	// Recurs is set if troupes of other lotteries may follow (stock.go).
+	Recurs bool
 }
 
 // A Portion is some of a shard's resolvers, counted in as many parts as the roster has shards.
@@ -75,6 +77,7 @@ func New(ctx context.Context, config Config) (*Troupe, error) {
 // Follow carries out a cue. The first must be Afresh. After an error, the troupe is of no more use.
 func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.take(cue)
+	t.stock = t.findStock()
 	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown, Ration: t.entriesEach()}
 	var played []*cache
 	for _, tier := range t.tiers {

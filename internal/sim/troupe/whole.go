@@ -20,6 +20,7 @@ func (p *part) play(place int32) error {
 	}
 	player.Become(own.Cache)
 	a.dropMiddle()
+	p.recall(place)
 	err := p.bring(a, &u.base)
 	if err != nil {
 		return err
@@ -160,7 +161,7 @@ func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error
 		return origin, p.player.Start(a.key, &drawn.Behaviours[a.behaviour], origin)
 	}
 	b := p.behaviourOf(a)
-	return origin, p.player.Start(a.key, b, max(p.cue.Frontier-resolver.LongestFetchOf(b), origin))
+	return origin, p.start(a, b, resolver.LongestFetchOf(b))
 }
 
 func (p *part) behaviourOf(a *actor) *population.Behaviour {
