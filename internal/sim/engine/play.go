@@ -63,7 +63,7 @@ type midway struct {
 	Phase  int
 	Budget int64
 	Play   *play.Saved
-	// Resting is set if the play has passed over a calm to the end of a phase. It looks for none before NextLook.
+	// Resting is set if the play has no troupes, and should first look for a calm. It looks for none before NextLook.
 	Resting  bool
 	NextLook int64
 }
