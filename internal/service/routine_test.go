@@ -49,6 +49,16 @@ func TestWhatIsRoutineTurnsOnWhatTheRecordHad(t *testing.T) {
 		"such a copy on the day of one that does": {
 			first: history, update: "id,max_ttl,observed_at,source\nbank,1h,40d,files\n",
 		},
+		"such a copy beside one that does": {
+			update: "id,max_ttl,edns,observed_at,source,stated\nbank,1h,,40d,files,\nbank,,1400,40d,files,none\n",
+		},
+		"such a copy beside traffic that does": {
+			update: "id,max_ttl,mtu,observed_at,source,stated\nbank,1h,,40d,files,\nbank,,1400,40d,traffic,none\n",
+		},
+		"two copies that both do": {
+			update:  "id,max_ttl,edns,observed_at,source,stated\nbank,1h,,40d,files,none\nbank,,1400,40d,files,none\n",
+			routine: true,
+		},
 		"a second copy of one day": {
 			first: history, update: "id,max_ttl,observed_at,source,stated\nbank,1h,40d,files,none\n", routine: true,
 		},

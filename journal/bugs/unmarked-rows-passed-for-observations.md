@@ -15,6 +15,7 @@ other values are routine only as repeats. It costs one more fact for each import
 since the host's files can be edited too.
 
 **Wrong guess.** The first fix took any mark of the fact's date, so a plain import vouched for an old importer's row of the
-same day. Only a mark that comes with the amendment counts now.
+same day. The second took any that came with the amendment. On the real program, an old importer's file then still left the gate
+open, if it was sent together with traffic or another copy of that resolver and day. Only the mark of the fact's own row counts now.
 
 **Tests.** `TestWhatIsRoutineTurnsOnWhatTheRecordHad`, and the way `unsaid` in `test/gate`, for every field.

@@ -46,11 +46,10 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 		}
 	}
 	observed, stated := room.observed[:0], room.stated[:0]
-	marked := w.markedDates(was, is)
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
-		case f.isObserved(after, marked):
+		case f.isObserved(after, w.markedDates(&f, was, is)):
 			observed = append(observed, f)
 		default:
 			stated = append(stated, f)
@@ -118,18 +117,26 @@ func (f *Fact) beyond(others []Fact) bool {
 	return true
 }
 
-// markedDates returns those of the rows that a record has gained, and that say what was stated. An earlier release's
-// importer did not say that, nor does a row by hand.
-func (w *World) markedDates(was, is Record) (marked Dates) {
-	own := is.Registered
-	if own != nil && own.Row[value.Stated] != "" && (was.Registered == nil || *was.Registered != *own) {
-		marked = on(w.dateOfLook(own.Row[value.ObservedAt], own.Row[value.Learned]))
+// markedDates returns those of the rows that have just given a record one of its facts, and that say what was stated.
+// An earlier release's importer did not say that, nor does a row by hand. No row says it for another.
+func (w *World) markedDates(f *Fact, was, is Record) (marked Dates) {
+	if own := is.Registered; f.Turn == turnRegistered && own.Row[value.Stated] != "" {
+		return on(w.dateOfLook(own.Row[value.ObservedAt], own.Row[value.Learned]))
 	}
 	for _, mark := range is.Facts {
-		if mark.Field == fieldStated && mark.isDated() && !mark.Retracted {
-			if i, known := was.Facts.find(&mark); known {
-				mark.Dates = mark.Dates.without(was.Facts[i].Dates)
-			}
+		if mark.Field != fieldStated || !mark.isDated() || mark.Retracted {
+			continue
+		}
+		if i, known := was.Facts.find(&mark); known {
+			mark.Dates = mark.Dates.without(was.Facts[i].Dates)
+		}
+		given := *f
+		given.Row = mark.Row
+		if i, found := is.Facts.find(&given); found {
+			marked = marked.with(mark.Dates.sharedWith(is.Facts[i].Dates))
+		}
+		given.Row |= cited
+		if _, found := is.Facts.find(&given); found {
 			marked = marked.with(mark.Dates)
 		}
 	}
