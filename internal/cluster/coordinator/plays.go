@@ -22,6 +22,8 @@ type ledPlay struct {
 	key    string
 	began  time.Time
 	shards int
+	// records is set for the lottery that those come from.
+	records bool
 
 	// The coordinator's lock guards the rest. Workers are named by their instances.
 	conductor string
@@ -38,12 +40,13 @@ func (c *Coordinator) play(
 ) (*engine.Play, error) {
 	order := p.order
 	p.key, p.began = order.PlayKey(from), time.Now()
+	p.records = from.Lottery.Number == 0
 	c.changePlays(func() { c.plays = append(c.plays, p) })
 	defer c.changePlays(func() {
 		c.plays = slices.DeleteFunc(c.plays, func(other *ledPlay) bool { return other == p })
 	})
-	if p.shards >= fewestShardsShared {
-		parallel.Sleep(ctx, link.Redial) // Plays that are begun together must know of each other, to share the workers.
+	if p.shards >= fewestShardsShared && !p.records {
+		parallel.Sleep(ctx, 2*link.Redial) // Plays that are begun together must know of each other.
 	}
 	tell := audience.Tell
 	audience.Tell = func(told *engine.Play) {

@@ -26,29 +26,37 @@ const (
 // usefulThreads returns the most that make a play quicker.
 func usefulThreads(shards int) int { return min(shards, max(mostThreads, shards/mostPerThread)) }
 
-// abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side
-// as soon as each has a few threads. The others must leave a third of what is useful to each.
+// abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side as
+// soon as each has a few threads. The others get only what the records' play leaves.
 func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	each, memory := usefulThreads(shards)/3, int64(0)
+	width, useful := c.machine.Width(order.Claim.Run), usefulThreads(shards)
+	plays := 1 + (width-useful)/(useful/4+1)
 	if sure {
-		each /= 6
+		plays = width / (useful/20 + 1)
 	}
+	var memory int64
 	for _, worker := range c.liveWorkers {
 		memory += worker.Memory / 2
 	}
-	width := c.machine.Width(order.Claim.Run)
 	memory = memory / int64(max(c.pool.Threads(false), 1)) * int64(width)
-	return max(min(width/max(each, 1), int(memory/(int64(shards)*bytesPerShard+1))), 1)
+	return max(min(plays, int(memory/(int64(shards)*bytesPerShard+1))), 1)
 }
 
-// threadsWanted gives a play its part of its rehearsal's threads. The lock is held.
+// threadsWanted gives the records' play all that it can use, and the others equal parts of the rest. The lock is held.
 func (c *Coordinator) threadsWanted(p *ledPlay) int {
-	if p.failures > 0 {
-		return usefulThreads(p.shards) << min(2*p.failures, 20)
+	width, useful := c.machine.Width(p.order.Claim.Run), usefulThreads(p.shards)
+	siblings := c.siblings(p)
+	switch {
+	case p.failures > 0:
+		return useful << min(2*p.failures, 20)
+	case p.records:
+		return min(useful, width)
+	case slices.ContainsFunc(siblings, func(other *ledPlay) bool { return other.records }):
+		return min(useful, (width-useful)/(len(siblings)-1))
 	}
-	return min(usefulThreads(p.shards), c.machine.Width(p.order.Claim.Run)/len(c.siblings(p)))
+	return min(useful, width/len(siblings))
 }
 
 // siblings lists the plays of one's rehearsal, with itself. The lock is held.
