@@ -228,8 +228,8 @@ func (c *Coordinator) round(ctx context.Context, order link.Order, progress func
 
 // roundLevel shows by default only the long rounds that somebody is waiting for.
 func roundLevel(order link.Order, took time.Duration) slog.Level {
-	if order.Priority == dispatch.Foreground && took > longRound {
-		return slog.LevelInfo
+	if took > longRound {
+		return order.LogLevel()
 	}
 	return slog.LevelDebug
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A worker that was lost, or too slow, is not hired again for so long.
-	lostFor, slowFor = time.Second, 30 * time.Second
+	lostFor, slowFor = time.Second, 5 * time.Second
 	// mostFailures is how often a worker's troupes may fail. After the first time they are cramped.
 	mostFailures = 2
 	// In a crew of more than mostBesideOwn workers, the conductor has enough to do without a troupe.
@@ -49,16 +49,16 @@ func New(conductor link.Hand) *Crew {
 	return &Crew{own: own, hands: []*hand{own}}
 }
 
-// Hire adds workers. A worker keeps the speed with which it first came, lest noise move its troupes.
+// Hire adds workers. One who is there already keeps the speed with which it came, lest noise move its troupes.
 func (c *Crew) Hire(hired []link.Hand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, next := range hired {
-		i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == next.Instance })
-		if i < 0 {
+		switch i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == next.Instance }); {
+		case i < 0:
 			c.hands = append(c.hands, &hand{Hand: next})
-		} else if h := c.hands[i]; !h.barred() {
-			h.away, h.slow = false, false
+		case c.hands[i].away && !c.hands[i].barred():
+			c.hands[i] = &hand{Hand: next, failures: c.hands[i].failures}
 		}
 		c.changes++
 	}
@@ -142,6 +142,9 @@ func (c *Crew) bench(h *hand) (benched bool) {
 		if benched {
 			h.away, h.slow = true, true
 			h.barredUntil = time.Now().Add(slowFor)
+		}
+		if benched && h == c.own {
+			h.barredUntil = h.barredUntil.AddDate(1, 0, 0) // It has the play to conduct.
 		}
 	})
 	return benched

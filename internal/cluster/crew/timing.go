@@ -112,8 +112,9 @@ func (h *heat) usual() time.Duration { return seconds(h.pace() * h.mostLoad) }
 
 // due returns when a worker becomes later than the others would be if they had its troupes too, with some to spare.
 func (c *Company) due(x *exchange) time.Duration {
+	const spare, jitter = 1.2, 5 * time.Millisecond
 	workers := float64(len(x.runners))
-	return time.Duration(float64(x.usual())*max(1.5, 1.25*workers/max(workers-1, 1))) + 2*c.roundTrip()
+	return time.Duration(float64(x.usual())*spare*workers/max(workers-1, 1)) + jitter
 }
 
 // hurry is called now and then while answers are awaited.

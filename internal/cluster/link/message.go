@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"log/slog"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -139,6 +140,14 @@ func (o Order) For(task *engine.Task) (Order, error) {
 	packed, err := NewTask(task)
 	o.Task, o.Key = packed, journal.Hash(fmt.Append(nil, o.Inputs, journal.Hash(packed.Packed)))[:32]
 	return o, err
+}
+
+// LogLevel shows by default only the work that somebody is waiting for.
+func (o Order) LogLevel() slog.Level {
+	if o.Priority == dispatch.Foreground {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 // Polls reports whether the order goes to everybody, and makes do with whoever answers.

@@ -228,10 +228,15 @@ func (n Node) Pause() (resume func()) {
 }
 
 // LoseJournal stops all that passes between it and the replicas.
-func (n Node) LoseJournal() (heal func()) {
-	own, replicas := []string{n.Name}, names(n.cluster.replicas)
-	sending := n.cluster.network.sever(cut{from: own, to: replicas})
-	hearing := n.cluster.network.sever(cut{from: replicas, to: own})
+func (n Node) LoseJournal() (heal func()) { return n.part(n.cluster.replicas) }
+
+// Isolate stops all that passes between it and the other nodes.
+func (n Node) Isolate() (heal func()) { return n.part(n.cluster.nodes()) }
+
+func (n Node) part(others []*node) (heal func()) {
+	own := []string{n.Name}
+	sending := n.cluster.network.sever(cut{from: own, to: names(others)})
+	hearing := n.cluster.network.sever(cut{from: names(others), to: own})
 	return func() {
 		sending()
 		hearing()
