@@ -196,6 +196,9 @@ func (c *Coordinator) drive(
 	rehearsal.Play = func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
 		led.alone.end()
 		defer led.alone.begin()
+		if spareCrews {
+			return c.playTwice(ctx, ledPlay{led: led, order: order, shards: shards}, play, audience)
+		}
 		return c.play(ctx, &ledPlay{led: led, order: order, shards: shards}, play, audience)
 	}
 	led.alone.begin()

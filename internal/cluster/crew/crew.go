@@ -2,6 +2,7 @@ package crew
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -137,7 +138,7 @@ func (c *Crew) bench(h *hand) (benched bool) {
 				spare--
 			}
 		}
-		benched = spare >= 2
+		benched = spare >= 2 && os.Getenv("ROLLCALL_SPARE_CREWS") == ""
 		h.lag = 0
 		if benched {
 			h.away, h.slow = true, true
