@@ -39,8 +39,8 @@ func (c *Coordinator) play(
 	ctx context.Context, p *ledPlay, from *engine.Play, audience engine.Audience,
 ) (*engine.Play, error) {
 	order := p.order
-	p.key, p.began = order.PlayKey(from)+p.key, time.Now()
-	p.records = from.Lottery.Number == 0 && !spareCrews
+	p.key, p.began = order.PlayKey(from), time.Now()
+	p.records = from.Lottery.Number == 0
 	c.changePlays(func() { c.plays = append(c.plays, p) })
 	defer c.changePlays(func() {
 		c.plays = slices.DeleteFunc(c.plays, func(other *ledPlay) bool { return other == p })

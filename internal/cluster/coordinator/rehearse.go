@@ -196,9 +196,6 @@ func (c *Coordinator) drive(
 	rehearsal.Play = func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
 		led.alone.end()
 		defer led.alone.begin()
-		if spareCrews {
-			return c.playTwice(ctx, ledPlay{led: led, order: order, shards: shards}, play, audience)
-		}
 		return c.play(ctx, &ledPlay{led: led, order: order, shards: shards}, play, audience)
 	}
 	led.alone.begin()

@@ -14,9 +14,6 @@ type speeds map[string]float64
 // of ignores small differences, which are mostly noise.
 func (s speeds) of(instance string) float64 {
 	const noise = 0.15
-	if spareCrews {
-		return 1
-	}
 	return math.Exp(math.Copysign(max(math.Abs(s[instance])-noise, 0), s[instance]))
 }
 

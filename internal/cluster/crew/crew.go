@@ -2,7 +2,6 @@ package crew
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -138,7 +137,7 @@ func (c *Crew) bench(h *hand) (benched bool) {
 				spare--
 			}
 		}
-		benched = spare >= 2 && os.Getenv("ROLLCALL_SPARE_CREWS") == ""
+		benched = spare >= 2
 		h.lag = 0
 		if benched {
 			h.away, h.slow = true, true
