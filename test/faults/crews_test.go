@@ -53,7 +53,7 @@ func (s *striker) strikeConductors(fault func(rig.Node) (undo func())) (struck b
 	var running sync.WaitGroup
 	for n := range 2 {
 		s.seed++
-		operator, last := s.operator.Session.Client("operator", 1+n), s.operator.Files.Script.Last()
+		operator, last := s.operator.Client("operator", 1+n), s.operator.Files.Script.Last()
 		call := record.Call{Kind: record.Rehearse, Run: s.run(), Phase: last, Inputs: record.Inputs{Seed: s.seed}}
 		runs = append(runs, call.Run)
 		running.Go(func() {

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -41,6 +42,8 @@ type ledRun struct {
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
 	outlook atomic.Pointer[jobs.Headway]
+	// owner is that of its shelf, once it has one.
+	owner atomic.Pointer[engine.Key]
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {

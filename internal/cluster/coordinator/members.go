@@ -89,6 +89,9 @@ func (c *Coordinator) join(m *member, status *link.Status) {
 	hello := c.heartbeat(m)
 	hello.Hello = &c.node
 	m.link.Send(hello)
+	if m.peer {
+		c.bequeath(m)
+	}
 }
 
 func usableThreads(status *link.Status) int {

@@ -116,7 +116,8 @@ func (c *Coordinator) rehearse(
 		return nil, err
 	}
 	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals)}
-	rehearsal.Shelf = shelf{c, run.Name, job.PhaseKey(job.Phases() - 1)}
+	led.owner.Store(new(job.PhaseKey(job.Phases() - 1)))
+	rehearsal.Shelf = shelf{c, run.Name, *led.owner.Load()}
 	defer func() { c.leaveOff(ctx, run.Inputs, err) }()
 	if run.KeepsRecords() && run.Name != "" {
 		polls, interims := newPolls(), newInterims()

@@ -50,6 +50,24 @@ func (c *Coordinator) shelve(news *link.Checkpoint) {
 	c.shelved.Put(news.Owner, int(binary.LittleEndian.Uint32(news.Key[:])>>1), news.Key[:])
 }
 
+// bequeath sends a peer that has just joined the shelves of the runs that are led here. The lock is held.
+func (c *Coordinator) bequeath(peer *member) {
+	for _, led := range c.leading {
+		owner := led.owner.Load()
+		if owner == nil {
+			continue
+		}
+		go func() {
+			for _, listed := range c.shelved.Read(*owner) {
+				key := engine.Key(listed)
+				if item := c.shelved.Read(key)[sealItem]; item != nil {
+					peer.link.Send(link.Message{Checkpoint: &link.Checkpoint{Key: key, Owner: *owner, Data: item}})
+				}
+			}
+		}()
+	}
+}
+
 // discard removes what is kept under a phase's key, and the items that it owns.
 func (c *Coordinator) discard(owner engine.Key) {
 	c.outcomes.discard(owner.String())

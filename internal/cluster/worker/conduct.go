@@ -79,7 +79,8 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 		return p, nil
 	}
 	w.engage(&order)
-	w.log.Log(context.Background(), order.LogLevel(), "conducting a play", "run", order.Claim.Run, "play", from.String())
+	w.log.Log(context.Background(), order.LogLevel(), "conducting a play",
+		"run", order.Claim.Run, "play", from.String())
 	own := link.Hand{Name: w.node.Name, Instance: w.node.Instance, Threads: w.node.Threads, Speed: 1}
 	if i := slices.IndexFunc(brief.Hired, func(h link.Hand) bool { return h.Instance == own.Instance }); i >= 0 {
 		own = brief.Hired[i]
