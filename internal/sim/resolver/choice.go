@@ -54,21 +54,33 @@ func (w *World) findDiscord() []keyset.Span {
 	return keyset.Merge(discord)
 }
 
-// areAcceptedAlike reports whether all sets that are served in a span have the same keys, and are valid by any
-// ordinary clock.
-func (w *World) areAcceptedAlike(span keyset.Span) bool {
-	first := &w.Sets[w.Served[0].SetAt(span.From)]
-	for site := range w.Served {
-		served := &w.Served[site]
-		for _, s := range served.Stretches[served.At(span.From) : served.At(span.To-1)+1] {
-			set := &w.Sets[s.Set]
-			if !set.SameKeys(first) || set.Inception > max(s.From, span.From)-ordinary ||
-				set.Expiration < min(s.To, span.To)+ordinary {
-				return false
+// findQuarrels picks those times of discord whose sets differ in their keys, or are not valid by every ordinary clock.
+func (w *World) findQuarrels() {
+	for _, span := range w.discord {
+		first := &w.Sets[w.Served[0].SetAt(span.From)]
+		alike, timely := true, true
+		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
+		for site := range w.Served {
+			for _, s := range w.Served[site].between(span.From, span.To-1) {
+				set := &w.Sets[s.Set]
+				alike = alike && set.SameKeys(first)
+				timely = timely && set.Inception <= max(s.From, span.From)-ordinary &&
+					set.Expiration >= min(s.To, span.To)+ordinary
+				lasting, vouchers = lasting&set.Published&^set.Revoked, append(vouchers, set.Signers)
 			}
 		}
+		if alike && timely {
+			continue
+		}
+		if !timely {
+			lasting = 0
+		}
+		for i := range vouchers {
+			vouchers[i] &= lasting
+		}
+		slices.Sort(vouchers)
+		w.quarrels, w.vouchers = append(w.quarrels, span), append(w.vouchers, slices.Compact(vouchers))
 	}
-	return true
 }
 
 // isPunctual reports whether its clock is ordinary at all times.

@@ -1,6 +1,9 @@
 package resolver
 
 import (
+	"slices"
+	"sort"
+
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -77,8 +80,10 @@ type Track struct {
 	wayUntil moment
 
 	// The regime is the last that was looked up, and agreed a time without detours for those who are as punctual.
+	// detour is the place of the next among those.
 	regime   *load.Regime
 	agreed   keyset.Span
+	detour   int
 	punctual bool
 
 	// moves holds the latest two with each hash.
@@ -192,7 +197,10 @@ func (t *Track) regimeAt(now moment) *load.Regime {
 func (t *Track) isStraight(u *Runner, now moment) bool { return now < t.wayUntil || t.findWay(u, now) }
 
 func (t *Track) findWay(u *Runner, now moment) bool {
-	if !t.agreed.Contains(int64(now)) && !t.findAccord(int64(now)) {
+	until := int64(now) + 1
+	if t.agreed.Contains(int64(now)) || t.findAccord(int64(now)) {
+		until = t.agreed.To
+	} else if !t.acceptsAnySite(u, now) {
 		return false
 	}
 	g := t.regimeAt(now)
@@ -201,18 +209,33 @@ func (t *Track) findWay(u *Runner, now moment) bool {
 	if t.way&(home.Out|home.Refuses) != 0 {
 		return false
 	}
-	t.wayUntil = momentOf(min(g.To, t.agreed.To))
+	t.wayUntil = momentOf(min(g.To, until))
 	return true
 }
 
+// findAccord moves agreed to the time before the first of the detours that is not over, and reports whether that holds
+// a second.
 func (t *Track) findAccord(now int64) bool {
+	detours := t.world.detours(t.punctual)
+	t.detour = sort.Search(len(detours), func(i int) bool { return detours[i].To > now })
 	t.agreed = keyset.Span{From: keyset.Always, To: keyset.Never}
-	for _, span := range t.world.detours(t.punctual) {
-		if span.To > now {
-			t.agreed.To = span.From
-			break
-		}
-		t.agreed.From = span.To
+	if t.detour > 0 {
+		t.agreed.From = detours[t.detour-1].To
+	}
+	if t.detour < len(detours) {
+		t.agreed.To = detours[t.detour].From
 	}
 	return now < t.agreed.To
+}
+
+// acceptsAnySite reports whether no try goes on to another site, of a fetch that begins within that detour.
+// A start may change the anchors first.
+func (t *Track) acceptsAnySite(u *Runner, now moment) bool {
+	w := t.world
+	if !u.punctual || now == u.restart || now == u.single || int64(now)+u.LongestFetch() >= w.quarrels[t.detour].To {
+		return false
+	}
+	_, shape := t.automaton.Node(u.Node)
+	isUntrusted := func(signers keyset.Keys) bool { return signers&shape.state.store.Trusted == 0 }
+	return !slices.ContainsFunc(w.vouchers[t.detour], isUntrusted)
 }

@@ -34,6 +34,9 @@ type World struct {
 	discord []keyset.Span
 	// quarrels holds those in which even a resolver with an ordinary clock may accept one site's set and not another's.
 	quarrels []keyset.Span
+	// vouchers holds, for each of those, the signers of each set. It has only such as no fetch in that time can cost a
+	// resolver, and none if an ordinary clock may reject a set.
+	vouchers [][]keyset.Keys
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
 	rifts      []rift
@@ -127,7 +130,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.margins = w.findMargins()
 	w.spare = w.margins[len(w.margins)/2].seconds
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
-	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
+	w.findQuarrels()
 	w.ailing = w.findAiling()
 	w.hazards = w.findHazards()
 	w.findRifts()
