@@ -28,6 +28,8 @@ type course struct {
 	overdue keyset.Span
 	// timesKnown is set while its anchors have the times with which it began to coast, as far as any rule reads them.
 	timesKnown bool
+	// timeouts is the next TimeoutsChange.
+	timeouts int64
 	// fetchedBy is when the fetches have come that were due as it began to coast.
 	fetchedBy int64
 	// restart is the next, if that is to be a turn. restarts stands no later than that.
@@ -64,14 +66,15 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	k.agenda, k.looks = r.Agenda(), r.Looks()
 	k.overdue, k.fetchedBy = r.Deadlines(span.From), r.FetchedBy()
 	k.detours, k.timesKnown = p.detours, true
+	k.timeouts = r.TimeoutsChange(span.From)
 	readers, notice := p.readers, p.notice
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
-		until = min(until, p.notice, p.course.next(), span.To)
+		until = min(until, p.notice, k.timeouts, k.next(), span.To)
 		if c == nil && len(p.legs) == 0 {
-			p.stuckIn, p.stuckUntil = in, until
+			p.stuckIn, p.stuckUntil = in, min(until, in.survey)
 		}
-		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, p.course.nextDetourTurn(c.lull))}) {
+		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, c.lull.survey, k.nextDetourTurn(c.lull))}) {
 			break
 		}
 		if next >= looked && next < started {
@@ -203,6 +206,11 @@ func (p *Player) limitByTimers(c *crossing, span keyset.Span) (to int64) {
 func (p *Player) turnAt(now int64, in *lull) turn {
 	k := &p.course
 	switch {
+	case now == in.survey && now == k.next():
+		return noTurn
+	case now == in.survey:
+		p.passNotices(now)
+		return surveyed
 	case now == k.nextDetourTurn(in):
 		return k.passDetourTurn(in)
 	case in.running && !in.aging && now >= k.overdue.From:
@@ -210,11 +218,7 @@ func (p *Player) turnAt(now int64, in *lull) turn {
 	case in.detoured && now == k.next(): // It might cut a fetch short.
 		return noTurn
 	}
-	isNoticed := now == p.notice
-	if isNoticed {
-		p.findNotice(now)
-	}
-	switch {
+	switch isNoticed := p.passNotices(now); {
 	case now == k.looks.Next():
 		return p.lookTurn(now)
 	case now == k.agenda.Next():
@@ -228,6 +232,16 @@ func (p *Player) turnAt(now int64, in *lull) turn {
 		return haveRunOut
 	}
 	return onward
+}
+
+// passNotices moves the course past those of a second, and reports whether there are any.
+func (p *Player) passNotices(now int64) bool {
+	if now != p.notice && now != p.course.timeouts {
+		return false
+	}
+	p.findNotice(now)
+	p.course.timeouts = p.r.TimeoutsChange(now)
+	return true
 }
 
 // lookTurn returns that of an observation, which stops all timers of the anchors.

@@ -23,6 +23,8 @@ type lull struct {
 	timeless, forgettable bool
 	traits
 	shape *resolver.Shape
+	// survey is the NextSurvey of them all.
+	survey int64
 	// failure is that of all members that are not about to fetch.
 	failure resolver.Standing
 	turns   [turns]atomic.Pointer[edges]
@@ -50,6 +52,7 @@ const (
 	// onward is a change at the root or in a cache that nobody is told of.
 	onward turn = iota
 	noticed
+	surveyed
 	detourBegins
 	detourEnds
 	// The anchors' timers run out between these two.
@@ -152,6 +155,7 @@ func (a *automaton) lull(c *class, like *lull) *lull {
 		return nil
 	}
 	l := &lull{traits: like.traits, members: members, shape: &first.shape, on: first.shape.On()}
+	l.survey = first.shape.NextSurvey()
 	l.timeless, l.forgettable = c.IgnoresOldTimes(), true
 	for _, m := range members {
 		shape := &m.node.shape

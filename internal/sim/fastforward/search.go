@@ -103,10 +103,12 @@ func (s *search) enter(t turn) (ok bool) {
 			ok = true
 		case t == noticed:
 			ok = s.enterBy(m, resolver.Noticed)
+		case t == surveyed:
+			ok = s.enterOnce(m, resolver.Noticed)
 		case t >= started:
 			ok = s.enterOnSchedule(m, t)
 		case t >= looked:
-			ok = s.enterByLook(m)
+			ok = s.enterOnce(m, m.LookCue())
 		default:
 			ok = s.reach(m)
 		}
@@ -138,10 +140,10 @@ func (s *search) enterBy(m member, cue resolver.Cue) (ok bool) { return s.take(m
 
 func (s *search) noteEntry(_ member, e *edge) { s.entries = append(s.entries, e) }
 
-// enterByLook keeps no edge for the member, since it would need one for each Sight.
-func (s *search) enterByLook(m member) (ok bool) {
+// enterOnce is enterBy, but keeps no edge for the member. An observation would need one for each Sight.
+func (s *search) enterOnce(m member, cue resolver.Cue) (ok bool) {
 	s.node = m.node
-	e, until := s.playForAll(m.LookCue(), s.now, false)
+	e, until := s.playForAll(cue, s.now, false)
 	return s.follow(m, &placed{from: s.now, until: until, edge: &e}, s.noteEntry)
 }
 

@@ -55,6 +55,11 @@ type Account struct {
 	withheld bool
 	// large is the present or the next time in which the key set needs TCP.
 	large keyset.Span
+	// learning is what wouldHaveLearned last found.
+	learning struct {
+		era    int
+		inTime bool
+	}
 }
 
 func (c *Account) open(r *Resolver, holds keyset.Span) {

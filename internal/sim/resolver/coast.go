@@ -146,10 +146,18 @@ func (c *Class) IgnoresOldTimes() bool {
 	return !c.profile.DistrustsLaterKeys || !c.setsClock && !c.prospects.clockChanges
 }
 
-// Routine returns until when the only Life events of a resolver with some Shape are notices, its Agenda and its Looks.
+// Routine returns until when the only Life events of a resolver with some Shape are notices, surveys, its Agenda and
+// its Looks.
 func (r *Resolver) Routine(now int64, s *Shape) int64 {
-	return min(r.due.unscheduled, r.nextDate(now, s))
+	if r.due.own == 0 { // It would lose its Shape on the way.
+		return r.due.unscheduled
+	}
+	return min(max(r.due.own, r.due.unscheduled), r.nextDate(now, s))
 }
+
+// NextSurvey returns when a resolver of that shape next notes how the root stands. The cue of that is Noticed, but
+// no edge that is kept holds for it.
+func (s *Shape) NextSurvey() int64 { return s.state.life.zoneChange }
 
 // Agenda returns a copy of the resolver's.
 func (r *Resolver) Agenda() Agenda { return r.schedules }
@@ -209,7 +217,7 @@ func (r *Resolver) Land(start population.RestartCursor, s *Shape) {
 		r.PassLook(&r.looks)
 		r.automatic = r.followsRFC5011()
 	}
-	r.setLife(r.due.unscheduled)
+	r.scheduleLife(now)
 	r.Timers.Restart = start
 	r.Record(now)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
@@ -192,11 +193,11 @@ func (r *Resolver) unreadable() bool {
 		r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
 }
 
-// mayEndUpAt reports whether the resolver may keep the bogus reply of one of the bad among some sites. One that asks
+// mayEndUpAt reports whether a behaviour may keep the bogus reply of one of the bad among some sites. One that asks
 // the root itself goes on to other sites (tries_when_bogus).
-func (r *Resolver) mayEndUpAt(bad, sites uint64) bool {
+func mayEndUpAt(b *population.Behaviour, bad, sites uint64) bool {
 	bad &= sites
-	return bad != 0 && (bad == sites || len(r.Upstreams) > 0 || bits.OnesCount64(bad) >= r.profile.TriesWhenBogus)
+	return bad != 0 && (bad == sites || len(b.Upstreams) > 0 || bits.OnesCount64(bad) >= b.Profile.TriesWhenBogus)
 }
 
 // mayGetCachedBadData reports whether a shared cache may still hand on bad RRSIGs that the root no longer serves.
@@ -209,7 +210,7 @@ func (r *Resolver) dataTrouble() verdict.Cause {
 	switch {
 	case r.unreadable():
 		return verdict.UnsupportedAlgorithm
-	case r.life.data.bad != 0 && r.mayEndUpAt(r.life.data.bad, r.life.data.inService(r.dataSites())):
+	case r.life.data.bad != 0 && mayEndUpAt(r.behaviour, r.life.data.bad, r.life.data.inService(r.dataSites())):
 		return verdict.BadSignatures
 	}
 	return r.denialTrouble()

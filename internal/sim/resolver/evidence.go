@@ -462,7 +462,10 @@ func (r *Resolver) mayMissReplies(from, to int64) bool {
 
 // probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.
 func (r *Resolver) probesAgainBy(after, gap int64) int64 {
-	next := slices.Min(append(r.startsIn(keyset.Span{From: after + 1, To: after + gap}), after+gap))
+	next := after + gap
+	for _, start := range r.startsIn(keyset.Span{From: after + 1, To: next}) {
+		next = min(next, start)
+	}
 	for _, outage := range r.behaviour.Outages {
 		if outage.Contains(next) {
 			return outage.To

@@ -150,7 +150,7 @@ func (r *Resolver) addSiteCauses(f *verdict.Failure, sites uint64) {
 	if s.up == 0 {
 		f.Maybe |= r.outageCauses()
 	}
-	if r.mayEndUpAt(s.unsound|s.expired, s.up) {
+	if mayEndUpAt(r.behaviour, s.unsound|s.expired, s.up) {
 		f.Maybe |= s.causesAt(s.up)
 	}
 }
@@ -186,7 +186,7 @@ func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing, data dataState)
 	if r.cannotRead(data, s.dataSites, s.anchors) {
 		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	}
-	if r.mayEndUpAt(data.bad, data.inService(s.dataSites)) {
+	if mayEndUpAt(r.behaviour, data.bad, data.inService(s.dataSites)) {
 		f.Also |= verdict.SetOf(verdict.BadSignatures)
 	}
 }
@@ -224,8 +224,13 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, si
 func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
 	keepsState := r.behaviour.State == population.Kept || s.Cause == verdict.ReadOnlyState
 	era := r.World.leftBehindIn(s.grounds.held, set)
-	return !serverFaults.Has(s.Cause) && r.tracksKeys() && keepsState && era > 0 &&
-		r.learnsInTime(era, r.behaviour.Born, r.probesAgainBy)
+	if serverFaults.Has(s.Cause) || !r.tracksKeys() || !keepsState || era <= 0 {
+		return false
+	}
+	if known := &r.Account.learning; known.era != era { // A failure asks again in each signing cycle.
+		known.era, known.inTime = era, r.learnsInTime(era, r.behaviour.Born, r.probesAgainBy)
+	}
+	return r.Account.learning.inTime
 }
 
 // absences returns those by which alone the resolver could miss the signers of a set: its late birth, or its outages.

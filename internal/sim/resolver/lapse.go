@@ -164,19 +164,13 @@ func (r *Resolver) untimely(b *population.Behaviour, c *clock) []keyset.Span {
 // startsIn lists the starts that its schedules have in a span, in no order.
 func (r *Resolver) startsIn(span keyset.Span) []int64 {
 	b := r.behaviour
-	starts := append(b.Restarts.During(span), b.Born)
-	for _, outage := range b.Outages {
-		starts = append(starts, outage.To)
-	}
-	for _, install := range b.Installs {
-		starts = append(starts, install.At)
-	}
-	for i := range r.mends {
-		if r.mends[i].Restarts {
-			starts = append(starts, r.mends[i].At)
+	starts := b.Restarts.During(span)
+	eachSingleBoot(b, r.mends, func(at int64) {
+		if span.Contains(at) {
+			starts = append(starts, at)
 		}
-	}
-	return slices.DeleteFunc(starts, func(at int64) bool { return !span.Contains(at) })
+	})
+	return starts
 }
 
 // tooNew returns the times in which a clock rejects a new set, while an older one may still be held.

@@ -49,6 +49,8 @@ func (s *Agenda) Next() int64 { return s.next }
 type due struct {
 	// unscheduled is the first Life event, and undated the first that is not at one of its State's dates.
 	unscheduled, undated int64
+	// own is no later than the first that does not come of the root alone.
+	own int64
 }
 
 // Restarts returns the schedule through which Timers.Restart moves.
@@ -61,9 +63,9 @@ func (r *Resolver) scheduleLife(now int64) {
 		r.surveyRoot(now)
 	}
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
-	_, timeoutsChange := r.mayTimeOut(now)
-	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, r.freshStateAt)
-	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt)
+	byRoot, next := min(l.zoneChange, r.TimeoutsChange(now)), min(r.nextMend(), r.freshStateAt)
+	r.due.undated = min(byRoot, next)
+	next = min(next, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt)
 	next = min(next, r.evidence.unsure.race.follow(now))
 	f := &r.forwarding
 	for _, edge := range [...]int64{ // A when that is not set has long passed.
@@ -74,7 +76,14 @@ func (r *Resolver) scheduleLife(now int64) {
 			next = min(next, edge)
 		}
 	}
-	r.setLife(next)
+	r.due.own = next
+	r.setLife(min(byRoot, next))
+}
+
+// TimeoutsChange returns when mayTimeOut next does. That is a Life event like one of a Notice.
+func (r *Resolver) TimeoutsChange(now int64) int64 {
+	_, until := r.mayTimeOut(now)
+	return until
 }
 
 // surveyRoot notes how the root stands for its program, whatever it fetches.
@@ -278,11 +287,16 @@ func (r *Resolver) lastBoot(by int64) int64 { return lastBoot(r.behaviour, r.men
 
 func lastBoot(b *population.Behaviour, mends []population.Mended, by int64) int64 {
 	last := b.Restarts.Before(by + 1)
-	consider := func(at int64) {
+	eachSingleBoot(b, mends, func(at int64) {
 		if at <= by {
 			last = max(last, at)
 		}
-	}
+	})
+	return last
+}
+
+// eachSingleBoot visits those that are not among its Restarts, in no order.
+func eachSingleBoot(b *population.Behaviour, mends []population.Mended, consider func(at int64)) {
 	consider(b.Born)
 	for _, install := range b.Installs {
 		consider(install.At)
@@ -295,7 +309,6 @@ func lastBoot(b *population.Behaviour, mends []population.Mended, by int64) int6
 			consider(mends[i].At)
 		}
 	}
-	return last
 }
 
 // startDaemon reloads the anchors, and fetches the key set at once.

@@ -64,13 +64,7 @@ func (u *unplayed) follow(
 	if tracksKeys(b) {
 		u.learners = append(u.learners, b)
 	}
-	switch {
-	case len(b.Upstreams) > 0 && !b.ForwardFirst:
-	case b.Site == population.None:
-		sites = w.openSites
-	default:
-		sites = 1 << b.Site
-	}
+	sites = w.sitesAskedBy(b)
 	for _, index := range b.Upstreams {
 		if seen[index] {
 			continue

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -253,13 +252,7 @@ func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]f
 	if restarts := w.undatedRestarts(f.Behaviour); len(restarts) > 0 {
 		f.retimedFrom = min(f.retimedFrom, restarts[0].From)
 	}
-	switch {
-	case len(f.Upstreams) > 0 && !f.ForwardFirst:
-	case f.Site == population.None:
-		f.sites = w.openSites
-	default:
-		f.sites = 1 << f.Site
-	}
+	f.sites = w.sitesAskedBy(f.Behaviour)
 	for i, index := range f.Upstreams {
 		cache, err := cacheAt(index)
 		if err != nil {
@@ -476,8 +469,7 @@ func (f fetcher) stages(yield func(*population.Behaviour, keyset.Span) bool) {
 // and one that is retimed may lose its own just then.
 func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.CauseSet) {
 	up := h.sites.up & f.sites
-	bad := (h.sites.unsound | h.sites.expired) & up
-	if bad != 0 && (bad == up || plain || len(f.Upstreams) > 0 || bits.OnesCount64(bad) >= f.Profile.TriesWhenBogus) {
+	if bad := (h.sites.unsound | h.sites.expired) & up; plain && bad != 0 || mayEndUpAt(f.Behaviour, bad, up) {
 		bogus = h.sites.causesAt(up)
 	}
 	if h.stale {

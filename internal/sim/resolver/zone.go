@@ -82,6 +82,17 @@ func (r *Resolver) rootSites() uint64 {
 	return r.World.openSites
 }
 
+// sitesAskedBy returns a bit for each site that a behaviour may come to ask itself.
+func (w *World) sitesAskedBy(b *population.Behaviour) uint64 {
+	switch {
+	case len(b.Upstreams) > 0 && !b.ForwardFirst:
+		return 0
+	case b.Site == population.None:
+		return w.openSites
+	}
+	return 1 << b.Site
+}
+
 // delays returns the least and the greatest propagation delay of its sites.
 func (r *Resolver) delays() (fastest, slowest int64) {
 	w, sites := r.World, r.sites()
