@@ -77,9 +77,12 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, c.lull.survey, k.nextDetourTurn(c.lull))}) {
 			break
 		}
-		if next >= looked && next < started {
+		switch {
+		case next >= looked && next < started:
 			p.Looks++
-		} else if next == detourEnds {
+		case next == surveyed:
+			p.Surveys++
+		case next == detourEnds:
 			p.Detours++
 		}
 		last := &p.legs[len(p.legs)-1]

@@ -34,7 +34,7 @@ groups:
       {every: 3d, offset: {uniform: [1s, 3s]}, share: 40%%}, {at: {uniform: [0d, 50d]}, share: 30%%}]`
 
 func TestCoastingThroughOutagesOfTheHomeSiteChangesNothing(t *testing.T) {
-	var detours atomic.Int64
+	var detours, surveys atomic.Int64
 	parallel.For(int(*cases/30), func(n int) {
 		seed := *firstCase + uint64(n)
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -51,9 +51,10 @@ func TestCoastingThroughOutagesOfTheHomeSiteChangesNothing(t *testing.T) {
 			t.Errorf("case %d: %v\n%s", seed, err, c.Plan)
 		}
 		detours.Add(work.detours)
+		surveys.Add(work.surveys)
 	})
-	t.Logf("%d detours were coasted", detours.Load())
-	if *cases >= 100 && detours.Load() < int64(*cases/30) {
+	t.Logf("%d detours and %d surveys were coasted", detours.Load(), surveys.Load())
+	if *cases >= 100 && min(detours.Load(), surveys.Load()) < int64(*cases/30) {
 		t.Error("too few for this test to mean anything")
 	}
 }

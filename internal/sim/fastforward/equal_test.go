@@ -144,7 +144,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 }
 
 // work is the events of the plain scheduler, the players' Steps, counts, and the failures of overload.
-type work struct{ events, steps, edges, legs, settled, looks, detours, secondStarts, defeats int64 }
+type work struct{ events, steps, edges, legs, settled, looks, surveys, detours, secondStarts, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -190,7 +190,8 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	}
 	return work{
 		want.Events, judge.Steps, judge.Edges,
-		coasting.Legs, coasting.Settled, coasting.Looks, coasting.Detours, coasting.SecondStarts, w.defeats,
+		coasting.Legs, coasting.Settled, coasting.Looks, coasting.Surveys, coasting.Detours, coasting.SecondStarts,
+		w.defeats,
 	}, err
 }
 

@@ -36,8 +36,8 @@ type Player struct {
 	// Strides counts the events and skips of Runners.
 	Strides int64
 	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, Looks
-	// those that an observation began, and Detours those that the end of one did.
-	Legs, Settled, Looks, Detours int64
+	// those that an observation began, Surveys those that a survey did, and Detours those that the end of one did.
+	Legs, Settled, Looks, Surveys, Detours int64
 	// SecondStarts counts the landings of hurried resolvers.
 	SecondStarts int64
 
