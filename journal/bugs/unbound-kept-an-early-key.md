@@ -10,6 +10,6 @@
 
 **Rejected.** Doubting only where the plan starts over 366 days before the publication would let the start change a verdict. Counting from the first observation would mend the second input and leave the first.
 
-**Cost.** An Unbound with an early key and no `born` is `unknown` where it could not have learned that key: after a short overlap, or if it was off. For its first hold-down its record does not list the key as trusted. Five tests of other rules had such an Unbound, and now give it `born`. `TestWithholdingAnyLifeGivesNoBetterVerdict` can complain of it [as it does of Knot](../withheld-lives.md).
+**Cost.** An Unbound with an early key and no `born` is `unknown` where it could not have learned that key: after a short overlap, or if it was off. For its first hold-down its record does not list the key as trusted. Five tests and two scenarios of other rules, and a group of `root-2018`, had such an Unbound, and now give it `born`. `TestWithholdingAnyLifeGivesNoBetterVerdict` can complain of it [as it does of Knot](../withheld-lives.md).
 
 **Tests.** `TestAProgramMayForgetAKeyBeforeTheFirstPublication`, `TestAnObservationDoesNotDateAKeyThatWasShippedEarly`.
