@@ -27,7 +27,7 @@ func TestConductors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := evidenceDir(t)
-			s := b.newStriker(t, dir, rig.Size{Replicas: 3, Coordinators: 2, Workers: crewSize})
+			s := b.newStriker(t, dir, rig.Size{Replicas: 3, Coordinators: 2, Workers: 5})
 			struck := false
 			for try := 0; try < tries && !struck; try++ {
 				struck = s.strikeConductors(fault)
@@ -39,8 +39,6 @@ func TestConductors(t *testing.T) {
 		})
 	}
 }
-
-const crewSize = 5
 
 // strikeConductors reports whether it has struck two, while both rehearsals were under way.
 func (s *striker) strikeConductors(fault func(rig.Node) (undo func())) (struck bool) {
@@ -85,8 +83,7 @@ func (s *striker) strikeConductors(fault func(rig.Node) (undo func())) (struck b
 // awaitConductor returns a further worker that has taken on the records' play of a run.
 func (s *striker) awaitConductor(ctx context.Context, run string, except []string) (_ rig.Node, found bool) {
 	for clients.Sleep(ctx, 5*time.Millisecond) {
-		for n := range crewSize {
-			worker := s.cluster.Node(fmt.Sprint("worker-", 1+n))
+		for _, worker := range s.cluster.Workers() {
 			if !slices.Contains(except, worker.Name) && worker.Logged(fmt.Sprintf(`"run":%q,"play":"lottery 0"`, run)) {
 				return worker, true
 			}

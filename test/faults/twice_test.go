@@ -97,14 +97,20 @@ func TestTwoWorkersHoldOneRange(t *testing.T) {
 	})
 }
 
-// Workers that were given up still have their troupes when they are cast again.
+// Workers that were given up still have their troupes, and answer, after the conductor has cast others.
 func TestTroupesAreCastTwice(t *testing.T) {
 	withoutRelays(t, func(s *striker) {
 		s.during("frozen workers", round{thePlay, 0}, s.afterResults(12), func(ctx context.Context, _ rig.NodeStatus) bool {
-			for _, name := range []string{"worker-1", "worker-2", "worker-3"} {
-				defer s.cluster.Node(name).Pause()()
+			conductor, _ := s.awaitConductor(ctx, s.run(), nil)
+			for _, worker := range s.cluster.Workers() {
+				if worker.Name != conductor.Name {
+					defer worker.Pause()()
+				}
 			}
-			return clients.Sleep(ctx, givenUp)
+			for ctx.Err() == nil && !conductor.Logged("casting lost troupes") && !conductor.Logged("moving troupes") {
+				s.step(ctx)
+			}
+			return ctx.Err() == nil
 		})
 	})
 }

@@ -95,7 +95,7 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 		return nil, play.ErrRecast
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	x, began := &exchange{cue: cue, replies: make(chan reply)}, time.Now()
+	x, began := &exchange{cue: cue, replies: make(chan reply, 1)}, time.Now()
 	err := c.hold(ctx, x)
 	cancel()
 	x.asking.Wait()
@@ -105,14 +105,14 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 	if len(c.vacant) > 0 {
 		return nil, play.ErrRecast
 	}
-	answers := make([]*troupe.Answer, len(c.seats))
+	answers, points := make([]*troupe.Answer, len(c.seats)), 0
 	for i, s := range c.seats {
-		answers[i] = s.answer
+		answers[i], points = s.answer, points+s.answer.Points()
 	}
 	c.learn(x, answers)
 	c.log.Debug("finished an exchange", "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
 		"afresh", cue.Afresh, "took", time.Since(began), "usual", x.usual(), "slowest", x.slowest,
-		"troupes", len(c.seats), "cue_bytes", len(x.packed))
+		"troupes", len(answers), "cue_bytes", len(x.packed), "points", points)
 	return answers, nil
 }
 
@@ -146,29 +146,37 @@ func (c *Company) ask(ctx context.Context, x *exchange) (err error) {
 	if x.packed == nil && slices.ContainsFunc(c.seats, func(s *seat) bool { return s.hand != c.own }) {
 		x.packed, err = link.Pack(x.cue)
 	}
-	for _, s := range c.seats {
-		if s.asked == c.cues || err != nil {
-			continue
-		}
-		var asking context.Context
-		asking, s.stop = context.WithCancel(ctx)
+	if err != nil {
+		return err
+	}
+	unasked := slices.DeleteFunc(slices.Clone(c.seats), func(s *seat) bool { return s.asked == c.cues })
+	for _, s := range unasked {
 		s.asked, s.answer = c.cues, nil
-		far := &link.Cue{Seat: s.Seat, Number: c.cues, Packed: x.packed}
-		x.asking.Go(func() {
-			r := reply{seat: s}
-			if s.hand == c.own {
-				r.answer, r.err = c.stagehand.Own(asking, s.Seat, x.cue)
-			} else {
-				r.answer, r.err = c.stagehand.Far(asking, s.hand.Instance, far)
-			}
-			select {
-			case x.replies <- r:
-			case <-asking.Done():
-			}
-		})
 	}
 	x.heat = newHeat(c.seats, x.cue.Afresh)
-	return err
+	for _, s := range unasked {
+		var asking context.Context
+		asking, s.stop = context.WithCancel(ctx)
+		if len(c.seats) == 1 && s.hand == c.own && s.cast { // Waking a thread can take as long as a small exchange.
+			c.cue(asking, x, s)
+		} else {
+			x.asking.Go(func() { c.cue(asking, x, s) })
+		}
+	}
+	return nil
+}
+
+func (c *Company) cue(ctx context.Context, x *exchange, s *seat) {
+	r := reply{seat: s}
+	if s.hand == c.own {
+		r.answer, r.err = c.stagehand.Own(ctx, s.Seat, x.cue)
+	} else {
+		r.answer, r.err = c.stagehand.Far(ctx, s.hand.Instance, &link.Cue{Seat: s.Seat, Number: c.cues, Packed: x.packed})
+	}
+	select {
+	case x.replies <- r:
+	case <-ctx.Done():
+	}
 }
 
 func (c *Company) take(x *exchange, r reply) {

@@ -22,7 +22,7 @@ const (
 	// reportEvery is the longest that a brief waits for news.
 	reportEvery = 100 * time.Millisecond
 	// A play is told as it stands after tellEvery, but not within tellSeldom times what the last telling took.
-	tellEvery, tellSeldom = time.Second / 5, 30
+	tellEvery, tellSeldom = time.Second / 5, 80
 )
 
 // plays holds those that the worker conducts, by their key. They belong to no link, so the next leader finds them.

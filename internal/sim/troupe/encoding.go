@@ -83,22 +83,6 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// Join returns the answer of one troupe with all these troupes' actors. There must be one at least.
-func Join(answers []*Answer) *Answer {
-	all := &Answer{Findings: Findings{First: keyset.Never, Checked: keyset.Never, Complete: keyset.Never}}
-	all.Ration = MostRation
-	for _, a := range answers {
-		all.Ration = min(all.Ration, a.Ration)
-		all.Add(&a.Findings)
-		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
-		for stripe, lists := range &a.Loads {
-			all.Loads[stripe] = append(all.Loads[stripe], lists...)
-			all.Beats[stripe] = append(all.Beats[stripe], a.Beats[stripe]...)
-		}
-	}
-	return all
-}
-
 // MarshalBinary encodes the answer, with the points of each figure and second added up.
 func (a *Answer) MarshalBinary() ([]byte, error) {
 	// A large one goes in several sets, so that threads can share the work at both ends.

@@ -52,14 +52,12 @@ func travel(t *testing.T, a *Answer) *Answer {
 	return arrived
 }
 
-func TestAnswersKeepTheirSumsThroughARelay(t *testing.T) {
+func TestAnswersKeepTheirSumsOnTheWay(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		seconds, amounts := int32(1)<<r.IntN(31), int64(1)<<r.IntN(24)
-		a, b := randomAnswer(r, 1<<(seed%18)-1, seconds, amounts), randomAnswer(r, r.IntN(300), seconds, amounts)
-		got := travel(t, Join([]*Answer{travel(t, a), travel(t, b)}))
-		a.Add(&b.Findings)
-		if got.Findings != a.Findings || got.Unknown != 14 || !maps.Equal(sums(got), sums(a, b)) {
+		a := randomAnswer(r, 1<<(seed%18)-1, seconds, amounts)
+		if got := travel(t, a); got.Findings != a.Findings || got.Unknown != 7 || !maps.Equal(sums(got), sums(a)) {
 			t.Errorf("seed %d: the sums differ, or %+v is not %+v", seed, got.Findings, a.Findings)
 		}
 	}

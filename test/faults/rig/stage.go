@@ -40,6 +40,14 @@ func (c *Cluster) Node(name string) Node {
 	return found
 }
 
+// Workers returns them all.
+func (c *Cluster) Workers() (workers []Node) {
+	for _, name := range names(c.workers) {
+		workers = append(workers, c.Node(name))
+	}
+	return workers
+}
+
 // Process returns the node that runs as that process, if one does.
 func (c *Cluster) Process(pid int) (Node, bool) {
 	for _, n := range c.nodes() {
