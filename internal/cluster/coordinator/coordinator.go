@@ -9,6 +9,8 @@
 // results, merged if they are many. So a leader hears from its own workers and a few peers, however
 // large the cluster is, and the journal hears from no worker at all.
 //
+// It conducts no play, but hires workers for each (plays.go, staffing.go), and passes their calls on (calls.go).
+//
 // A coordinator's folder holds only copies. Losing it costs recomputation.
 package coordinator
 

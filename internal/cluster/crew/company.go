@@ -171,7 +171,8 @@ func (c *Company) cue(ctx context.Context, x *exchange, s *seat) {
 	if s.hand == c.own {
 		r.answer, r.err = c.stagehand.Own(ctx, s.Seat, x.cue)
 	} else {
-		r.answer, r.err = c.stagehand.Far(ctx, s.hand.Instance, &link.Cue{Seat: s.Seat, Number: c.cues, Packed: x.packed})
+		far := &link.Cue{Seat: s.Seat, Number: c.cues, Packed: x.packed}
+		r.answer, r.err = c.stagehand.Far(ctx, s.hand.Instance, far)
 	}
 	select {
 	case x.replies <- r:
