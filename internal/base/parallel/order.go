@@ -61,7 +61,7 @@ func InOrderUpTo(ctx context.Context, n, most int, prepare func(i int) (Commit, 
 // Each calls work for 0 to n-1, several at once. It stops at the first error.
 func Each(ctx context.Context, n int, work func(i int) error) error {
 	err := Limited(ctx, n, Affordable(pieceBytes, runtime.GOMAXPROCS(0)+1), func(running context.Context, i int) error {
-		if err := running.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), running.Err()); err != nil { // Asking ctx itself lets it pause the work.
 			return err
 		}
 		return work(i)

@@ -15,11 +15,13 @@ import (
 // gathering is how long after its start a coordinator expects workers that it has not yet heard of.
 const gathering = time.Second
 
-// answerWorker passes a worker's call on, or has the round computed that it asks for.
+// answerWorker passes a worker's call on, or gets it the items or the round that it asks for.
 func (c *Coordinator) answerWorker(ctx context.Context, call *link.Call) (*link.Answer, error) {
 	switch {
 	case call.To != "":
 		return c.call(ctx, call.To, call.Order, false)
+	case call.Fetch != nil:
+		return &link.Answer{Stored: shelf{Coordinator: c}.Fetch(ctx, call.Fetch)}, nil
 	case call.Task == nil:
 		return nil, errors.New("the worker gave an empty order")
 	}

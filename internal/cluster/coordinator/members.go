@@ -150,6 +150,8 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 		})
 	case message.GivenBack != nil:
 		c.changePool(func() { c.pool.GivenBack(m.id, message.GivenBack.Ticket, message.GivenBack.Shards) })
+	case message.Checkpoint != nil:
+		c.shelve(message.Checkpoint)
 	case message.Want != "":
 		go c.sendBlob(ctx, m.link, message.Want)
 	case reply == nil:

@@ -65,11 +65,6 @@ func (p *Pool[R]) Regrouping() bool {
 	return p.now < p.regroupTill && p.Threads(false) < p.regroupThreads
 }
 
-// canSpareTheLost reports whether a round gives out lasting work, of which they hold none, and they are few.
-func (p *Pool[R]) canSpareTheLost(r *round[R]) bool {
-	return r.Seated != nil && 4*p.lostThreads < p.regroupThreads
-}
-
 // heldShares lists what the trusted members hold of a piece, in order.
 func (p *Pool[R]) heldShares(pc *piece[R]) (shares []share) {
 	for _, m := range p.members {

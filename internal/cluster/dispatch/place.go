@@ -11,8 +11,6 @@ const (
 	patience = 10
 	// blindPatience applies when nobody has answered, so that there is no pace to compare with.
 	blindPatience = 60
-	// longPatience is that of a Patient poll.
-	longPatience = 600
 	// relayPatience multiplies the wait for a relay, which races its own workers first.
 	relayPatience = 3
 )
@@ -27,9 +25,6 @@ func (p *Pool[R]) divide(pc *piece[R], members []*member) { p.dividePart(pc, pc.
 // dividePart is divide for some of a piece's shards.
 func (p *Pool[R]) dividePart(pc *piece[R], shards Range, members []*member) {
 	held := map[*member]int{}
-	for _, m := range members {
-		held[m] = pc.round.Seated[m.id]
-	}
 	for _, other := range pc.round.root.awaited(nil) {
 		if other.running {
 			held[other.holder] += other.shards.Len() - other.begun
@@ -77,11 +72,7 @@ func choose(members []*member, held map[*member]int, shards int, priority Priori
 
 func (p *Pool[R]) poll(r *round[R]) {
 	for _, m := range p.members {
-		concerned := r.Seated == nil || r.Seated[m.id] > 0
-		if m.relay {
-			concerned = !r.Local
-		}
-		if concerned && p.answersPolls(m) {
+		if (!m.relay || !r.Local) && p.answersPolls(m) {
 			p.assign(r.root, share{shards: r.Shards, holder: m})
 		}
 	}
@@ -120,7 +111,7 @@ func (p *Pool[R]) reassign(r *round[R]) {
 	for _, pc := range stranded() {
 		p.giveToHolders(pc)
 	}
-	if p.Regrouping() && !p.canSpareTheLost(r) {
+	if p.Regrouping() {
 		return
 	}
 	for _, pc := range stranded() {
@@ -230,12 +221,6 @@ func (p *Pool[R]) overdue(pc *piece[R]) bool {
 		wait = patience
 	}
 	wait += r.pace / 4
-	if r.Patient && r.Poll {
-		if !r.answered || pc.holder.relay {
-			return false
-		}
-		wait = longPatience + 8*r.pace
-	}
 	if pc.holder.relay {
 		wait *= relayPatience
 	}

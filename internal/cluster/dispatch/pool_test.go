@@ -458,18 +458,3 @@ func TestPollMakesDoWithThoseWhoAnswer(t *testing.T) {
 		t.Errorf("got %+v, want two answers", done)
 	}
 }
-
-func TestLastingWorkWaitsOnlyForTheWorkersOfALargeRelay(t *testing.T) {
-	for relays, waits := range map[int]bool{2: true, 10: false} {
-		w := newWorld(t, 0, 0, 0)
-		for range relays {
-			w.join(100, 1, true)
-		}
-		w.kill(0)
-		w.pool.Start(Round{Shards: Range{To: 1000}, Seated: map[MemberID]int{}})
-		w.deliver()
-		if waits != (len(w.assigned) == 0) {
-			t.Errorf("after one of %d relays is lost, %d get work at once", relays, len(w.assigned))
-		}
-	}
-}

@@ -45,11 +45,6 @@ type Round struct {
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool
-	// Patient gives them far longer, since the work of whoever is left out must be done again from its beginning.
-	Patient bool
-	// Seated, unless nil, counts the shards of lasting work that each member has. The round evens that out.
-	// A poll then asks no worker that has none.
-	Seated map[MemberID]int
 }
 
 type round[R any] struct {

@@ -45,7 +45,7 @@ type Message struct {
 	Blob     *Blob
 	Release  *journal.Inputs // their rehearsal is over, so its memory can go
 	Learn    []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
-	// Checkpoint goes to a peer, which may have to take the rehearsal over.
+	// Checkpoint goes to a peer, which may have to take the rehearsal over, or comes from the worker of a Whole.
 	Checkpoint *Checkpoint
 }
 

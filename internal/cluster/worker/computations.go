@@ -32,6 +32,8 @@ const orphaned = dispatch.Unattended + 1
 type computations struct {
 	// forget drops what else the worker keeps for some inputs.
 	forget func(journal.Inputs)
+	// urgent is what shareTime last returned.
+	urgent atomic.Pointer[dispatch.Priority]
 
 	mu   sync.Mutex
 	all  []*computation // oldest first
@@ -231,7 +233,7 @@ func (cs *computations) change(change func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	change()
-	shareTime(cs.all)
+	cs.urgent.Store(shareTime(cs.all))
 }
 
 // holdings is for coordinators, one of which may be taking a run over.

@@ -135,7 +135,7 @@ func (w *Worker) follow(s *seat, order link.Order, cue *troupe.Cue) (answer *tro
 	err = w.memory.Do(s.life, job, 1, func(ctx context.Context, _ int) error {
 		w.computations.resume(s.computation, order.Priority)
 		err := parallel.Catch(func() (err error) {
-			answer, err = w.castAndFollow(pausing{ctx, s.job}, s, cue)
+			answer, err = w.castAndFollow(pausing{ctx, s.job.paused.Load}, s, cue)
 			return err
 		})
 		if err != nil {
@@ -177,17 +177,4 @@ func (w *Worker) castAndFollow(ctx context.Context, s *seat, cue *troupe.Cue) (*
 	w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
 	w.log.Debug("cast a troupe", "shards", s.Shards.Len(), "took", time.Since(began))
 	return cast.Follow(ctx, cue)
-}
-
-// pausing makes work wait while its job is paused, wherever it asks whether to stop.
-type pausing struct {
-	context.Context
-	job *job
-}
-
-func (p pausing) Err() error {
-	if p.job.paused.Load() {
-		p.job.yield(p.Context)
-	}
-	return p.Context.Err()
 }

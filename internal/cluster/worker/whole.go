@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -44,16 +46,20 @@ func (w *Worker) rehearsed(ctx context.Context, order link.Order, meter *link.Me
 	if err != nil {
 		return r, err
 	}
+	shelf := &farShelf{Worker: w, owner: job.PhaseKey(job.Phases() - 1), unsent: map[engine.Key][]byte{}}
 	rehearsal := &engine.Rehearsal{
 		Job: job, FirstPhase: order.Whole.FirstPhase, Threads: w.node.Threads, Progress: meter.Advance,
+		Shelf: shelf, Abreast: func(sure bool) int { return job.AbreastOn(w.node.Threads, sure) },
 		Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+			shelf.send(0)
 			return w.roundHere(ctx, order, task)
 		},
 		Play: func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
+			shelf.send(0)
 			return w.playHere(ctx, order, play, audience)
 		},
 	}
-	phases, shares, err := rehearsal.Run(ctx)
+	phases, shares, err := rehearsal.Run(pausing{ctx, func() bool { return w.computations.outranks(order.Priority) }})
 	if err != nil {
 		return r, err
 	}
@@ -76,4 +82,47 @@ func (w *Worker) roundHere(ctx context.Context, order link.Order, task *engine.T
 		return nil, err
 	}
 	return answer.Result(ctx)
+}
+
+// A farShelf is the coordinator's. A play is often told as it stands, so items travel only when a task begins, or
+// after longestUnsent.
+type farShelf struct {
+	*Worker
+	// owner is as in a link.Checkpoint.
+	owner engine.Key
+
+	mu     sync.Mutex
+	unsent map[engine.Key][]byte
+	sent   time.Time
+}
+
+const longestUnsent = 30 * time.Second
+
+func (s *farShelf) Fetch(ctx context.Context, keys []engine.Key) map[engine.Key][]byte {
+	answer, err := s.call(ctx, "", link.Order{Fetch: keys})
+	if err != nil {
+		return nil
+	}
+	return answer.Stored
+}
+
+func (s *farShelf) Keep(key engine.Key, item []byte) {
+	s.mu.Lock()
+	s.unsent[key] = item
+	s.mu.Unlock()
+	s.send(longestUnsent)
+}
+
+// send does nothing if it last sent anything within some time.
+func (s *farShelf) send(after time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.sent) < after {
+		return
+	}
+	for key, item := range s.unsent {
+		s.inputs.current().Send(link.Message{Checkpoint: &link.Checkpoint{Key: key, Owner: s.owner, Data: item}})
+	}
+	clear(s.unsent)
+	s.sent = time.Now()
 }
