@@ -34,7 +34,9 @@ type part struct {
 	*Troupe
 	actors []actor
 	// runners is nil if there is no room for them, and nobody then stands in for each.
+	// If folded is not nil, it holds only those of the actor at hand.
 	runners      []runners
+	folded       *folded
 	nobody       runners
 	spareRunners []*fastforward.Runner
 	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
@@ -112,13 +114,18 @@ func (p *part) nearest() int32 {
 	return int32(p.each)
 }
 
-// runnerBytes returns what runners take for each actor: nothing, if there is no room for all.
+// runnerBytes returns what runners take for each actor: whole, folded, or nothing if there is no room for all.
 func (t *Troupe) runnerBytes() int64 {
-	if bytes := int64(unsafe.Sizeof(runners{})); bytes*int64(t.count) <= t.Room {
-		return bytes
+	switch room := t.Room / int64(t.count+1); {
+	case room >= wholeRunners:
+		return wholeRunners
+	case room >= leastFolded:
+		return min(room, mostFolded)
 	}
 	return 0
 }
+
+const wholeRunners = int64(unsafe.Sizeof(runners{}))
 
 func newPart(t *Troupe, actors, peers int) *part {
 	const bytesPerReach = 4 * int64(unsafe.Sizeof(line{})) // with its copies, and its lists' spare room
@@ -137,8 +144,10 @@ func newPart(t *Troupe, actors, peers int) *part {
 		each:     t.entriesEach(),
 		spare:    half / int64(peers),
 	}
-	if t.runnerBytes() > 0 {
+	if bytes := t.runnerBytes(); bytes == wholeRunners {
 		p.runners = memory.Fresh[runners](actors)
+	} else if bytes > 0 {
+		p.runners, p.folded = make([]runners, 1), newFolded(actors, bytes)
 	}
 	p.frugal = p.isTight()
 	p.log.Grown, p.log.Flooded = p.grown, p.flooded

@@ -17,7 +17,7 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 	if p.runners == nil {
 		return 0, false
 	}
-	a, u := &p.actors[place], &p.runners[place]
+	a, u := &p.actors[place], p.runnersOf(place)
 	if a.hasMiddle && p.isPast(a.middleAt) {
 		u.base = *a.middle
 		a.dropMiddle()

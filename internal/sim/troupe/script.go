@@ -78,7 +78,7 @@ func (p *part) extendLog(place int32, horizon int64) {
 	default:
 		p.horizons[place] = int32(horizon)
 	}
-	if p.runners != nil && p.runners[place].head.Stands() {
+	if p.runners != nil && p.runnersOf(place).head.Stands() {
 		horizon = p.Until
 	}
 	l := line{place: place, version: p.versions[place]}

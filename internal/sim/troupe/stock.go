@@ -78,7 +78,7 @@ func (p *part) recall(place int32) bool {
 	if own.filled.Load()&bit == 0 {
 		return false
 	}
-	p.runners[place].base, a.plays = own.runners[a.index%neighbours], 1
+	p.runnersOf(place).base, a.plays = own.runners[a.index%neighbours], 1
 	return true
 }
 

@@ -67,7 +67,7 @@ func (p *part) takeTurns() error {
 	p.withdrawLines(p.due)
 	for _, c := range p.due {
 		if c.again || int64(p.horizons[c.place]) < p.ahead { // The ration may have run out meanwhile.
-			if err := p.turn(c.place, c.again); err != nil {
+			if err := p.unfoldAndTurn(c.place, c.again); err != nil {
 				return err
 			}
 		}
@@ -84,7 +84,12 @@ func (p *part) takeTurns() error {
 
 // fetch brings near what those turns will read and write: first what all of them do, and then what that calls for.
 func (p *part) fetch() {
-	if p.runners == nil {
+	for i := 0; i < len(p.due) && p.folded != nil; i++ {
+		place := p.due[i].place
+		cell := p.folded.cell(place)
+		p.fetched += p.actors[place].reach + int32(cell[0]+cell[len(cell)/2]+cell[len(cell)-1])
+	}
+	if p.runners == nil || p.folded != nil {
 		return
 	}
 	var sum int32
@@ -120,7 +125,7 @@ func (p *part) turn(place int32, again bool) error {
 	from, stands := p.ready(place, again)
 	if stands && p.run(place, from) {
 		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2
-		p.file(place, p.runners[place].head.Next(), again)
+		p.file(place, p.runnersOf(place).head.Next(), again)
 		p.charge(workOfRun, again)
 		return nil
 	}
@@ -128,7 +133,7 @@ func (p *part) turn(place int32, again bool) error {
 		a.stumbles++
 	}
 	defer p.charge(WorkOfPlay, again)
-	if stands && p.runners[place].head.IsWhole() {
+	if stands && p.runnersOf(place).head.IsWhole() {
 		return p.takeOver(place, again)
 	}
 	return p.play(place)
@@ -138,7 +143,7 @@ func (p *part) turn(place int32, again bool) error {
 func (p *part) file(place int32, horizon int64, replaces bool) {
 	holds := p.log.Close(horizon)
 	if holds < horizon && p.runners != nil { // The head has gone too far.
-		p.runners[place].head.Node = 0
+		p.runnersOf(place).head.Node = 0
 	}
 	if replaces {
 		p.replaceLog(place, holds)
@@ -157,7 +162,7 @@ func (p *part) charge(turn int, again bool) {
 
 // run logs from a second on what an actor's head sends, and reports whether that has come far enough.
 func (p *part) run(place int32, from int64) bool {
-	u := &p.runners[place].head
+	u := &p.runnersOf(place).head
 	p.left = min(p.actors[place].reach, runnersReach)
 	limit := p.limitAt(u.Home(), p.left)
 	if p.calm[u.Home()] == limit {

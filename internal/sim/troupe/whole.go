@@ -16,7 +16,7 @@ func (p *part) play(place int32) error {
 		own = p.caches[a.met()]
 	}
 	if p.runners != nil {
-		u = &p.runners[place]
+		u = p.runnersOf(place)
 	}
 	player.Become(own.Cache)
 	a.dropMiddle()
@@ -43,7 +43,7 @@ func (p *part) play(place int32) error {
 
 // takeOver has the whole resolver go on where its head has just stopped.
 func (p *part) takeOver(place int32, again bool) error {
-	a, head := &p.actors[place], &p.runners[place].head
+	a, head := &p.actors[place], &p.runnersOf(place).head
 	p.player.Become(fastforward.Cache{})
 	if err := p.player.TakeOver(head, a.key, p.behaviourOf(a)); err != nil {
 		return err
