@@ -205,7 +205,6 @@ func TestAReviewAtTheGateKeepsToTheBudget(t *testing.T) {
 	}
 	cluster.Compute(t, "real")
 	looks := report.Watch{{At: time.Unix(1e9, 0), Sources: 9}}
-	must.Have(cluster.SaveWatch(ctx, service.WatchRequest{Run: "real", Of: run.Position(), Looks: looks}))
 	hungry := func(ctx context.Context, _ service.Service, _ service.Reviewed, _ *journal.Review) error {
 		defer runtime.KeepAlive(make([]byte, 80<<20))
 		select {
@@ -214,7 +213,8 @@ func TestAReviewAtTheGateKeepsToTheBudget(t *testing.T) {
 		}
 		return ctx.Err()
 	}
-	replica := service.NewLocal(service.Config{Store: cluster.Store, Compute: cluster.Coordinator(), ReviewLogs: hungry})
+	replica := service.NewLocal(service.Config{Store: cluster.Store, Compute: cluster.Coordinator(), ReviewJumps: hungry})
+	must.Have(replica.SaveWatch(ctx, service.WatchRequest{Run: "real", Of: run.Position(), Looks: looks}))
 	if got := must.Have(replica.Report(ctx, "real")).Objections.String(); !strings.Contains(got, "memory") {
 		t.Errorf("the objections are %q", got)
 	}

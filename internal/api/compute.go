@@ -59,14 +59,23 @@ func aboutPhase[T any](ask func(context.Context, phaseRequest) (T, error)) func(
 }
 
 // A ComputeClient is a replica's way to the coordinators. It implements service.Compute.
-type ComputeClient struct{ coordinators *peers }
+type ComputeClient struct {
+	coordinators *peers
+	// reviewers has the same, but every replica begins with the first, which then has the last review to build on.
+	reviewers *peers
+}
 
 // NewComputeClient calls the coordinators at the given host:port addresses.
 func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient {
-	peers := newPeers(client, coordinators, "coordinator", "/internal/compute/ready")
-	peers.relayed = true
-	peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
-	return &ComputeClient{peers}
+	open := func() *peers {
+		peers := newPeers(client, coordinators, "coordinator", "/internal/compute/ready")
+		peers.relayed = true
+		peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
+		return peers
+	}
+	c := &ComputeClient{open(), open()}
+	c.reviewers.preferred.Store(0)
+	return c
 }
 
 // Progress implements service.Compute.

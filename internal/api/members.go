@@ -63,4 +63,6 @@ func (c *Client) Follow(list func() []string) { c.replicas.addresses = list }
 func (c *JournalClient) Follow(list func() []string) { c.replicas.addresses = list }
 
 // Follow makes a new client call whichever coordinators list gives at the time.
-func (c *ComputeClient) Follow(list func() []string) { c.coordinators.addresses = list }
+func (c *ComputeClient) Follow(list func() []string) {
+	c.coordinators.addresses, c.reviewers.addresses = list, list
+}

@@ -52,6 +52,8 @@ type Command struct {
 	ShutOut  *ShutOut       `json:"revoke,omitempty"`
 	// KeepStudy changes nothing but the run's Studies.
 	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
+	// Found changes nothing but what the next readers of the gate need not look for.
+	Found *SealedFound `json:"found,omitempty"`
 	// Recover notes in every run that later entries may have been lost. It belongs to no run.
 	Recover bool `json:"recover,omitempty"`
 	// Restored ends every approval, in a journal that was made from a backup. It belongs to no run.

@@ -210,6 +210,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.alarm(b, c)
 	case c.KeepStudy != nil:
 		return l.keepStudy(b, c)
+	case c.Found != nil:
+		return l.sealFound(b, c)
 	case c.Halt != nil:
 		return l.halt(b, c)
 	}

@@ -28,6 +28,8 @@ type runRecord struct {
 	TakenBack map[string]uint64 `json:"taken_back,omitempty"`
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
 	Stakes *Stakes `json:"stakes,omitempty"`
+	// Found is the last that was sealed.
+	Found *SealedFound `json:"found,omitempty"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
 	// Dormant names the sweeps that have been cancelled since they last asked for the run.

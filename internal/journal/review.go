@@ -108,3 +108,14 @@ func (h History) JumpsToReview(now Inputs, all bool) (looks []report.Look) {
 	}
 	return looks
 }
+
+// PlansSinceReason names those to whose terms a real rollover is held. It begins with the present one.
+func (h History) PlansSinceReason(run Run) []string {
+	hashes := []string{run.Plan}
+	for _, entry := range slices.Backward(h.Entries) {
+		if entry.Seq >= run.TermsSince && !slices.Contains(hashes, entry.Plan) {
+			hashes = append(hashes, entry.Plan)
+		}
+	}
+	return hashes
+}

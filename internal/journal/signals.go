@@ -46,8 +46,8 @@ func (h History) Logs() (logs []SavedLog) {
 	return logs
 }
 
-// without returns those of some logs that others lack.
-func without(logs, others []SavedLog) []SavedLog {
+// Without returns those of some logs that others lack.
+func Without(logs, others []SavedLog) []SavedLog {
 	return slices.DeleteFunc(slices.Clone(logs), func(log SavedLog) bool {
 		return slices.ContainsFunc(others, func(o SavedLog) bool {
 			return o.Hash == log.Hash && o.Day.Equal(log.Day) && o.Covers == log.Covers
@@ -60,12 +60,12 @@ func (c Command) missesLogs(saved []SavedLog) bool {
 	o := c.Observe
 	claims := slices.ContainsFunc(o.Signals.Each(), func(day report.Signals) bool { return day.AllLogs })
 	since := saved[min(max(o.KnownLogs, 0), len(saved)):]
-	return c.Format >= formatSavedLogs && claims && len(without(since, o.Logs)) > 0
+	return c.Format >= formatSavedLogs && claims && len(Without(since, o.Logs)) > 0
 }
 
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found, saved := c.Observe.Signals, History{Entries: b.Entries}.Logs()
-	fresh, tags := without(c.Observe.Logs, saved), b.TagsWith(c.Observe.Tags)
+	fresh, tags := Without(c.Observe.Logs, saved), b.TagsWith(c.Observe.Tags)
 	repeats := b.hasLog(c)
 	switch {
 	case slices.ContainsFunc(found.Each(), incomplete):
@@ -138,7 +138,7 @@ func (b *runRecord) outvotePosted(c Command) {
 
 // hasLog reports whether the run keeps all of a command's signals, and has its operator's words for them.
 func (b *runRecord) hasLog(c Command) bool {
-	fresh := without(c.Observe.Logs, History{Entries: b.Entries}.Logs())
+	fresh := Without(c.Observe.Logs, History{Entries: b.Entries}.Logs())
 	hasWords := func(e Entry) bool {
 		return e.Signals != nil && e.Signals.AllLogs && !e.Signals.Day.Before(c.Observe.From) &&
 			e.Actor == c.Actor && e.Note == c.Note

@@ -91,6 +91,16 @@ func (s *Stakes) AfterIrreversible(reason string) *Stakes {
 	return &Stakes{Falls: s.Falls}
 }
 
+// FallsOn names the lists of the Falls on one seed.
+func (s *Stakes) FallsOn(seed uint64) (lists []string) {
+	for _, fall := range s.Falls {
+		if fall.Seed == seed {
+			lists = append(lists, fall.List)
+		}
+	}
+	return lists
+}
+
 func (s *Stakes) lists() (hashes []string) {
 	if s != nil {
 		for _, fall := range s.Falls {

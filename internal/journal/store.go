@@ -143,6 +143,9 @@ func (s *Store) await(ctx context.Context, ready func() bool) error {
 // Recall is Ledger.Recall, as far as this replica knows.
 func (s *Store) Recall(c Command) (outcome Outcome, ok bool) { return s.ledger.Recall(c) }
 
+// FoundOf is Ledger.FoundOf, as far as this replica knows.
+func (s *Store) FoundOf(run Run) (_ Found, sealed bool) { return s.ledger.FoundOf(run) }
+
 // Report returns a sealed report by its hash.
 func (s *Store) Report(ctx context.Context, hash string) (phase report.Phase, err error) {
 	encoded, err := s.Blob(ctx, hash)

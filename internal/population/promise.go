@@ -58,7 +58,7 @@ func (r *Roster) LastObserved() (int64, error) {
 	if known := r.lastObserved.Load(); known != nil {
 		return *known, nil
 	}
-	generated := r.generatedShards()
+	generated := r.GeneratedShards()
 	dates := slices.Repeat([]int64{keyset.Always}, 1+generated+len(r.manifest.Inventory))
 	err := parallel.Try(len(dates)-1, func(part int) (err error) {
 		var s *Shard

@@ -314,25 +314,26 @@ func (r *Roster) Bytes() int {
 func (r *Roster) Groups() []string { return r.groupNames }
 
 // Shards returns the number of shards, which depends only on the population.
-func (r *Roster) Shards() int { return r.generatedShards() + r.inventoryShards() }
+func (r *Roster) Shards() int { return r.GeneratedShards() + r.inventoryShards() }
 
 func (r *Roster) inventoryShards() int { return (r.total - r.generated + ShardSize - 1) / ShardSize }
 
-func (r *Roster) generatedShards() int { return (r.generated + ShardSize - 1) / ShardSize }
+// GeneratedShards counts those that come before the inventory's.
+func (r *Roster) GeneratedShards() int { return (r.generated + ShardSize - 1) / ShardSize }
 
 // ShardOf returns the shard that holds the resolver at an index.
 func (r *Roster) ShardOf(index int) int {
 	if index < r.generated {
 		return index / ShardSize
 	}
-	return r.generatedShards() + (index-r.generated)/ShardSize
+	return r.GeneratedShards() + (index-r.generated)/ShardSize
 }
 
 // Extent returns the first index of a shard, and the one after its last.
 func (r *Roster) Extent(shard int) (first, end int) {
 	first, end = shard*ShardSize, r.generated
-	if shard >= r.generatedShards() {
-		first, end = r.generated+(shard-r.generatedShards())*ShardSize, r.total
+	if shard >= r.GeneratedShards() {
+		first, end = r.generated+(shard-r.GeneratedShards())*ShardSize, r.total
 	}
 	return first, min(first+ShardSize, end)
 }

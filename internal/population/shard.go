@@ -53,7 +53,7 @@ func (r *Roster) Listing(i int) (*Shard, error) { return r.partialShard(i, liste
 func (r *Roster) Routing(i int) (*Shard, error) { return r.partialShard(i, routedFields) }
 
 func (r *Roster) partialShard(i int, fields value.FieldSet) (*Shard, error) {
-	if i < r.generatedShards() || i >= r.Shards() {
+	if i < r.GeneratedShards() || i >= r.Shards() {
 		return r.Shard(i)
 	}
 	return r.loadShard(i, fields)

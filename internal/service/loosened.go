@@ -35,19 +35,12 @@ func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []
 }
 
 // PlansSinceReason returns those to whose terms a real rollover is held. It begins with the present one.
-func PlansSinceReason(ctx context.Context, s Service, run journal.Run) (plans []*plan.Plan, _ error) {
+func PlansSinceReason(ctx context.Context, s Service, run journal.Run) ([]*plan.Plan, error) {
 	history, err := s.Journal(ctx, run.Name)
-	hashes := []string{run.Plan}
-	for _, entry := range slices.Backward(history.Entries) {
-		if entry.Seq >= run.TermsSince && !slices.Contains(hashes, entry.Plan) {
-			hashes = append(hashes, entry.Plan)
-		}
+	if err != nil {
+		return nil, err
 	}
-	plans = make([]*plan.Plan, len(hashes))
-	for i := 0; err == nil && i < len(hashes); i++ {
-		plans[i], err = jobs.Plan(ctx, s, hashes[i])
-	}
-	return plans, err
+	return jobs.Plans(ctx, s, history.PlansSinceReason(run))
 }
 
 // standsUnder reports whether the report of a go shows that it would be one on an earlier plan's terms too.

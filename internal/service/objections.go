@@ -20,19 +20,33 @@ type runHead struct {
 	head    string
 }
 
-// found looks for the objections that the ledger cannot see, on the planned date of a run's next step.
+// found returns the objections that the ledger cannot see, on the planned date of a run's next step.
 // Another model's verdicts cannot be read, and no step of this release rests on them.
 func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, error) {
 	if !isAtGate(run) || run.Model != jobs.Model {
 		return journal.Found{}, nil
 	}
 	return orUnchecked(l.finds.Await(ctx, runHead{run.Created, run.Head}, func() (journal.Found, error) {
+		if found, sealed := l.store.FoundOf(run); sealed {
+			return found, nil
+		}
 		found, err := l.foundIn(ctx, run, run)
 		if err == nil {
 			found.Foreseen, err = l.foreseen(ctx, run)
 		}
+		if err == nil && hasFindings(run) {
+			l.sealFound(run, found)
+		}
 		return found, err
 	}))
+}
+
+// sealFound spares the other replicas the search, and a wait for coordinators. A reader does not wait long for that.
+// The write is the replica's own, whoever is reading.
+func (l *Local) sealFound(run journal.Run, found journal.Found) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, _ = l.store.Write(ctx, journal.Command{Run: run.Name, Found: &journal.SealedFound{Head: run.Head, Found: found}})
 }
 
 // shownBefore returns what a run's report objects to before an amendment, which must not wait long for that.

@@ -14,26 +14,28 @@ type Reviewed struct {
 	Run journal.Run
 	// Judged has the forecast: the run itself, or its branch for another date.
 	Judged journal.Run
-	// MostUsers holds, by id, the users that resolvers had before amendments took some.
-	MostUsers map[string]int64
+	// Falls names the lists from which MostUsers tells what resolvers had before amendments took some.
+	Falls []string
 }
+
+// hasFindings reports whether a run has saved any that the gate may have to weigh again.
+func hasFindings(run journal.Run) bool { return run.Signals != nil || run.Watch.Of("") >= 0 }
 
 // reviewed has some reviewers read a run from a service.
 func (l *Local) reviewed(
 	ctx context.Context, from Service, run, judged journal.Run, reviewers ...Reviewer,
 ) (journal.Review, error) {
-	if run.Signals == nil && run.Watch.Of("") < 0 {
+	if !hasFindings(run) {
 		return journal.Review{}, nil
 	}
 	stakes, _, err := l.stakesOf(ctx, run)
 	if err != nil {
 		return journal.Review{}, err
 	}
-	return guarded(ctx, l.turns, true, func(ctx context.Context) (review journal.Review, _ error) {
-		most, err := l.mostUsers(ctx, stakes.Falls, run.Seed)
+	return guarded(ctx, l.turns, true, func(ctx context.Context) (review journal.Review, err error) {
 		for _, add := range reviewers {
 			if err == nil && add != nil {
-				err = add(ctx, from, Reviewed{run, judged, most}, &review)
+				err = add(ctx, from, Reviewed{run, judged, stakes.FallsOn(run.Seed)}, &review)
 			}
 		}
 		return review, err
@@ -70,4 +72,13 @@ func (l *Local) shownAround(ctx context.Context, command journal.Command, review
 		return journal.Shown{Unknown: true}
 	}
 	return shown
+}
+
+// saveFinding also seals what the gate then finds, if that has just been worked out. It needs no coordinator later.
+func (l *Local) saveFinding(ctx context.Context, command journal.Command) (journal.Run, error) {
+	run, err := l.store.WriteWith(ctx, command, nil, command.Lists())
+	if err == nil && command.Shown.Seal != "" {
+		l.shownBefore(ctx, run)
+	}
+	return run, err
 }

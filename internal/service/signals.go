@@ -65,7 +65,7 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		}
 		command.Shown = l.shownAround(ctx, command, l.reviewLogs)
-		return l.store.WriteWith(ctx, command, nil, command.Lists())
+		return l.saveFinding(ctx, command)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
@@ -39,7 +40,7 @@ func (l *Local) lostUsers(ctx context.Context, run, judged journal.Run) (*journa
 	}
 	return inTurn(ctx, l.turns, true, func(ctx context.Context) (*journal.LostUsers, error) {
 		for index := range judged.AllSeeds() {
-			if lost, err := l.lostOnSeed(ctx, stakes.Falls, judged, run.Saved, index); lost != nil || err != nil {
+			if lost, err := l.lostOnSeed(ctx, stakes, judged, run.Saved, index); lost != nil || err != nil {
 				return lost, err
 			}
 		}
@@ -48,11 +49,11 @@ func (l *Local) lostUsers(ctx context.Context, run, judged journal.Run) (*journa
 }
 
 func (l *Local) lostOnSeed(
-	ctx context.Context, falls []journal.Fall, run journal.Run, current, index int,
+	ctx context.Context, stakes *journal.Stakes, run journal.Run, current, index int,
 ) (*journal.LostUsers, error) {
 	inputs := run.Inputs
 	inputs.Seed = run.AllSeeds()[index]
-	most, err := l.mostUsers(ctx, falls, inputs.Seed)
+	most, err := MostUsers(ctx, l.store, stakes.FallsOn(inputs.Seed))
 	if err != nil || len(most) == 0 {
 		return nil, err
 	}
@@ -86,18 +87,14 @@ func (l *Local) lostOnSeed(
 	return nil, nil
 }
 
-// mostUsers returns the most that each resolver has had before a fall.
-func (l *Local) mostUsers(ctx context.Context, falls []journal.Fall, seed uint64) (map[string]int64, error) {
+// MostUsers returns, by id, the most that each resolver has had before any of some falls.
+func MostUsers(ctx context.Context, blobs jobs.Blobs, falls []string) (map[string]int64, error) {
 	most := map[string]int64{}
-	for _, fall := range falls {
-		if fall.Seed != seed {
-			continue
+	for _, hash := range falls {
+		list, err := blobs.Blob(ctx, hash)
+		if err == nil {
+			err = population.ReadFalls(list, func(id string, had int64) { most[id] = max(most[id], had) })
 		}
-		list, err := l.store.Blob(ctx, fall.List)
-		if err != nil {
-			return nil, err
-		}
-		err = population.ReadFalls(list, func(id string, had int64) { most[id] = max(most[id], had) })
 		if err != nil {
 			return nil, err
 		}

@@ -43,7 +43,7 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 		if watched.Looks.Of("") >= 0 {
 			command.Shown = l.shownAround(ctx, command, l.reviewJumps)
 		}
-		return l.store.WriteWith(ctx, command, nil, command.Lists())
+		return l.saveFinding(ctx, command)
 	})
 }
 

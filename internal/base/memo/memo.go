@@ -92,6 +92,12 @@ func (m *Memo[K, V]) Put(key K, value V) {
 	_, _ = m.Get(key, func() (V, error) { return value, nil })
 }
 
+// Replace keeps a value in place of any other.
+func (m *Memo[K, V]) Replace(key K, value V) {
+	m.Forget(key)
+	m.Put(key, value)
+}
+
 // Forget drops the value for a key.
 func (m *Memo[K, V]) Forget(key K) { m.remove(key, nil) }
 

@@ -9,7 +9,9 @@ import (
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // workerWait is how long a reader waits while there is no worker, before the coordinator does the work itself.
@@ -39,6 +41,31 @@ func (c *Coordinator) withOrWithoutWorkers(
 		func(ctx context.Context, threads int) error {
 			return parallel.Catch(func() error { return alone(ctx, threads) })
 		})
+}
+
+// Job returns that of some inputs.
+func (c *Coordinator) Job(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
+	return c.jobs.Get(ctx, inputs)
+}
+
+// Round has one of a job's tasks done for a reader.
+func (c *Coordinator) Round(
+	ctx context.Context, inputs journal.Inputs, task *engine.Task,
+) (result *engine.Result, err error) {
+	err = c.withOrWithoutWorkers(ctx, inputs, func(ctx context.Context) error {
+		order, err := link.Order{Inputs: inputs}.For(task)
+		if err == nil {
+			result, err = c.round(ctx, order, func(float64) {})
+		}
+		return err
+	}, func(ctx context.Context, threads int) error {
+		job, err := c.Job(ctx, inputs)
+		if err == nil {
+			result, err = job.Compute(ctx, task, task.Shards(), engine.Options{Threads: threads})
+		}
+		return err
+	})
+	return result, err
 }
 
 // awaitWorkers reports whether a worker is there, or comes within workerWait and before ctx ends.

@@ -24,6 +24,8 @@ import (
 const (
 	sealItem = iota
 	tallyItem
+	// denialsItem is only under the last phase's.
+	denialsItem
 )
 
 func mayBeUpdated(job *engine.Job, run lead.Computation) bool {
@@ -131,6 +133,11 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 		r.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, encoded)
 		return err
 	}
+	if task.CountsDenials() {
+		encoded, err := result.MarshalBinary()
+		r.outcomes.disk.Put(diskKey(lastKey(r.job)), denialsItem, encoded)
+		return err
+	}
 	tallies, err := result.Tallies(task)
 	if err != nil || len(tallies) < r.job.Phases() {
 		return err
@@ -152,6 +159,11 @@ func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result
 		earlier := new(engine.Result)
 		if earlier.UnmarshalBinary(r.outcomes.disk.Read(censusKey(lastKey(r.earlier)))[0]) == nil {
 			return r.revision.Census(ctx, earlier)
+		}
+	case task.CountsDenials():
+		earlier := new(engine.Result)
+		if earlier.UnmarshalBinary(r.item(ctx, r.earlier.Phases()-1, denialsItem)) == nil {
+			return r.revision.Denials(ctx, task, earlier)
 		}
 	case task.Repeats(sharesOf(r.seals)):
 		keep := func(key engine.Key, shard int, block []byte) { r.outcomes.disk.Put(key, shard, block) }

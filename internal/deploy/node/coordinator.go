@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -53,6 +54,7 @@ func newCoordinator(f *frame) (part, error) {
 	api.MountRelay(f.mux, journal)
 	api.MountCompute(f.mux, c)
 	api.MountAnswers(f.mux, api.AnswerFrom(c, c))
+	api.MountReviews(f.mux, observe.NewReviewer(c))
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
 	return coordinatorPart{c, &f.revoked, replicas, journal, jury, f.Directory(), peers}, nil

@@ -54,3 +54,34 @@ func (x index) with(hash xxh3.Uint128, source int32) index {
 	*x.slotFor(hash.Hi, uint32(hash.Lo)) = slot{hash.Hi, uint32(hash.Lo), source + 1}
 	return x
 }
+
+// An Index finds some of a log's sources.
+type Index struct{ sources index }
+
+// Index returns one of the sources whose signals pass a test.
+func (l *Log) Index(passes func([]Signal) bool) Index {
+	wanted, count := make([]bool, len(l.Sources)), 0
+	for i := range wanted {
+		if passes(l.Of(i)) {
+			wanted[i] = true
+			count++
+		}
+	}
+	if 2*count > len(wanted) {
+		return Index{l.sources}
+	}
+	some := index(memory.Fresh[slot](2 << bits.Len(uint(count))))
+	for _, s := range l.sources {
+		if s.after != 0 && wanted[s.after-1] {
+			*some.slotFor(s.high, s.low) = s
+		}
+	}
+	return Index{some}
+}
+
+// Find returns the place among the log's Sources of a name that is spelt as population.PlainID would.
+// It may find one that has not passed the test.
+func (x Index) Find(name string) (i int, found bool) {
+	place, found := x.sources.find(xxh3.HashString128(name))
+	return int(place), found
+}

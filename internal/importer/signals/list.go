@@ -31,39 +31,76 @@ const listBytes = 4 << 20
 // Join returns the log with the signals of some saved lists. Fresh lists its own that those lack, within some days.
 // Of the days before those it keeps only each source's last, if the lists come from the newest.
 func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, fresh []List, _ error) {
-	var r *reader
-	var latest []Day
-	for list, err := range saved {
-		if err != nil {
-			return nil, nil, err
-		}
-		if r == nil {
-			r = l.reopen()
-		}
-		had := len(r.lines)
-		if err := r.readList(list); err != nil {
-			return nil, nil, err
-		}
-		if list.Day < first {
-			latest = r.dropOutdated(had, latest)
-		}
-		if len(r.lines) > maxLines {
-			return nil, nil, fault.BadInputf("the signals bear on saved ones that are over the limit of %s lines",
-				display.Count(maxLines)).WithFix("enter old signals with `import signals` and `amend --update`")
-		}
+	r, err := l.readSaved(saved, first)
+	if err != nil {
+		return nil, nil, err
 	}
 	isWithin := func(_ int, signal Signal) bool { return first <= signal.Day && signal.Day <= last }
-	if r == nil {
+	if len(r.lines) == 0 {
 		return l, l.lists(isWithin), nil
 	}
-	known := r.finish()
+	known := &Log{Sources: l.Sources}
+	known.arrange(slices.DeleteFunc(slices.Clone(r.lines), func(one line) bool {
+		return int(one.source) >= len(l.Sources) || !isWithin(0, one.Signal)
+	}))
 	fresh = l.lists(func(i int, s Signal) bool { return isWithin(i, s) && !slices.Contains(known.Of(i), s) })
-	for i := range l.Sources {
-		for _, signal := range l.Of(i) {
-			r.lines = append(r.lines, line{signal, int32(i)})
+	r.lines = l.appendLines(r.lines)
+	return r.finish(), fresh, nil
+}
+
+// With returns the log with the signals of some saved lists. Of all its days before one, it keeps only each source's
+// last. So it makes no difference whether the lists are added one by one.
+func (l *Log) With(saved iter.Seq2[List, error], first Day) (*Log, error) {
+	r, err := l.readSaved(saved, first)
+	if err != nil {
+		return nil, err
+	}
+	r.lines = l.appendLines(r.lines)
+	latest := make([]Day, len(r.Sources))
+	for _, one := range r.lines {
+		if one.Day < first {
+			latest[one.source] = max(latest[one.source], one.Day)
 		}
 	}
-	return r.finish(), fresh, nil
+	r.lines = slices.DeleteFunc(r.lines, func(one line) bool { return one.Day < latest[one.source] })
+	return r.finish(), r.checkSaved()
+}
+
+func (l *Log) appendLines(lines []line) []line {
+	lines = slices.Grow(lines, len(l.signals))
+	for i := range l.Sources {
+		for _, signal := range l.Of(i) {
+			lines = append(lines, line{signal, int32(i)})
+		}
+	}
+	return lines
+}
+
+// readSaved returns a reader with the lines of some lists, which numbers sources and sets as the log does.
+func (l *Log) readSaved(saved iter.Seq2[List, error], first Day) (*reader, error) {
+	r := l.reopen()
+	var latest []Day
+	for list, err := range saved {
+		had := len(r.lines)
+		if err == nil {
+			err = r.readList(list)
+		}
+		if err == nil && list.Day < first {
+			latest = r.dropOutdated(had, latest)
+		}
+		if err := cmp.Or(err, r.checkSaved()); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *reader) checkSaved() error {
+	if len(r.lines) > maxLines {
+		return fault.BadInputf("the signals bear on saved ones that are over the limit of %s lines",
+			display.Count(maxLines)).WithFix("enter old signals with `import signals` and `amend --update`")
+	}
+	return nil
 }
 
 // dropOutdated drops those lines, from one on, that are older than the latest of their source. It updates that.

@@ -6,7 +6,9 @@ package signals
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -44,6 +46,9 @@ type Log struct {
 	signals []Signal
 	// The signals of source i are those from starts[i] up to starts[i+1].
 	starts []int32
+	// days and holders are found once, since a log never changes.
+	days    func() []Day
+	holders func() map[uint16]int
 	// doubtful is in the order of the lines.
 	doubtful []doubtfulCount
 }
@@ -58,6 +63,12 @@ func (l *Log) Find(name []byte) (i int, found bool) {
 		place, found = l.sources.find(hashOf(string(name)))
 	}
 	return int(place), found
+}
+
+// Bytes estimates the memory that the log holds.
+func (l *Log) Bytes() int {
+	const sourceBytes, slotBytes, signalBytes = 56, 16, 8
+	return len(l.Sources)*sourceBytes + len(l.sources)*slotBytes + len(l.signals)*signalBytes
 }
 
 // Oddities words the OddLines. It is empty without any.
@@ -76,6 +87,7 @@ type line struct {
 
 // arrange sorts the lines by source, with a counting sort, and each source's by day.
 func (l *Log) arrange(lines []line) {
+	l.days, l.holders = sync.OnceValue(l.findDays), sync.OnceValue(l.countHolders)
 	l.starts = make([]int32, len(l.Sources)+1)
 	for _, one := range lines {
 		l.starts[one.source+1]++
@@ -94,8 +106,24 @@ func (l *Log) arrange(lines []line) {
 	}
 }
 
-// Holders counts the sources that ever signalled each tag.
-func (l *Log) Holders() map[uint16]int {
+// Days returns the distinct ones that have a signal. The caller must not change them.
+func (l *Log) Days() []Day { return l.days() }
+
+func (l *Log) findDays() []Day {
+	days := map[Day]bool{}
+	var lately [64]Day
+	for _, signal := range l.signals {
+		if noted := &lately[uint32(signal.Day)%uint32(len(lately))]; *noted != signal.Day || signal.Day == 0 {
+			*noted, days[signal.Day] = signal.Day, true
+		}
+	}
+	return slices.Sorted(maps.Keys(days))
+}
+
+// Holders counts the sources that ever signalled each tag. The caller must not change that.
+func (l *Log) Holders() map[uint16]int { return l.holders() }
+
+func (l *Log) countHolders() map[uint16]int {
 	counts, lastSource := make([]int32, 1<<16), make([]int32, 1<<16)
 	for i := range l.Sources {
 		for _, signal := range l.Of(i) {

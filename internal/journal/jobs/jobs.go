@@ -82,6 +82,15 @@ func Plan(ctx context.Context, blobs Blobs, hash string) (*plan.Plan, error) {
 	return plan.Parse("the saved plan", encoded)
 }
 
+// Plans reads several.
+func Plans(ctx context.Context, blobs Blobs, hashes []string) (plans []*plan.Plan, err error) {
+	plans = make([]*plan.Plan, len(hashes))
+	for i := 0; err == nil && i < len(hashes); i++ {
+		plans[i], err = Plan(ctx, blobs, hashes[i])
+	}
+	return plans, err
+}
+
 // Manifest reads a population's manifest by its hash.
 func Manifest(ctx context.Context, blobs Blobs, hash string) (*population.Manifest, error) {
 	encoded, err := read(ctx, blobs, hash)

@@ -10,19 +10,24 @@ import (
 	"sync"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 
 // New returns an empty journal.
-func New() *journal.Store {
+func New() *journal.Store { return Losing(func([]byte) bool { return false }) }
+
+// Losing returns an empty journal that some commands never reach.
+func Losing(loses func(command []byte) bool) *journal.Store {
 	ledger := journal.NewLedger()
 	return journal.NewStore(ledger, &memoryLog{
-		ledger: ledger, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
+		ledger: ledger, loses: loses, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
 	})
 }
 
 type memoryLog struct {
 	ledger *journal.Ledger
+	loses  func(command []byte) bool
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -32,6 +37,9 @@ type memoryLog struct {
 func (m *memoryLog) Propose(ctx context.Context, command []byte) (any, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if m.loses(command) {
+		return nil, fault.Unavailablef("the command was lost")
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

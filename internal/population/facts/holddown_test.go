@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -58,15 +59,15 @@ func TestASignalInTheHoldDownStillOutranksAMend(t *testing.T) {
 }
 
 // heldBefore returns what a lone resolver is forecast to hold just before a second.
-func heldBefore(t *testing.T, pop *population.Population, second int64) (held engine.Holding) {
+func heldBefore(t *testing.T, pop *population.Population, second int64) holdings.Holding {
 	t.Helper()
 	job := must.Have(engine.NewJob(rollover, pop.Manifest, pop.AllChunks(), 1))
 	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
-	err = job.Holdings(t.Context(), must.Have(shares, err), keyset.Span{From: second - 1, To: second},
-		func(*population.Shard) engine.HoldingsVisitor {
-			return func(_ int, _ *population.Resolver, all [][]engine.Holding) { held = all[0][len(all[0])-1] }
-		})
-	return must.Have(held, err)
+	window := keyset.Span{From: second - 1, To: second}
+	var table holdings.Table
+	must.Have(0, table.Open(must.Have(job.Holdings(t.Context(), must.Have(shares, err), window, nil)).Sheets[0]))
+	all := table.Lives[0].Courses()[0].Holdings
+	return all[len(all)-1]
 }
 
 // A signal may be passed over only if the forecast holds just its keys on its date, and it then changes no record.

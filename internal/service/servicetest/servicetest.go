@@ -58,7 +58,7 @@ type Cluster struct {
 func New() *Cluster {
 	c := &Cluster{Store: journaltest.New()}
 	c.Local = service.NewLocal(service.Config{
-		Store: c.Store, Compute: coordinator{c},
+		Store: c.Store, Compute: Coordinator{c},
 		Survey: func(context.Context) service.Status { return service.Status{} },
 	})
 	return c
@@ -102,21 +102,24 @@ func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error)
 }
 
 // Coordinator returns what stands in for the cluster's coordinators.
-func (c *Cluster) Coordinator() service.Compute { return coordinator{c} }
+func (c *Cluster) Coordinator() Coordinator { return Coordinator{c} }
 
-// coordinator implements service.Compute for the runs that have been computed.
-type coordinator struct{ *Cluster }
+// A Coordinator implements service.Compute and observe.Coordinator for the runs that have been computed.
+type Coordinator struct{ cluster *Cluster }
 
-func (coordinator) Progress(context.Context, string) (jobs.Headway, error) {
+// Progress implements service.Compute.
+func (Coordinator) Progress(context.Context, string) (jobs.Headway, error) {
 	return jobs.Headway{}, nil
 }
 
-func (coordinator) Discard(context.Context, []string) error { return nil }
+// Discard implements service.Compute.
+func (Coordinator) Discard(context.Context, []string) error { return nil }
 
-func (c coordinator) Blocks(
+// Blocks implements service.Compute.
+func (c Coordinator) Blocks(
 	ctx context.Context, inputs journal.Inputs, phase int, _ string, _ []string,
 ) ([][]byte, error) {
-	job, err := jobs.Load(ctx, c.Store, inputs)
+	job, err := c.Job(ctx, inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +133,32 @@ func (c coordinator) Blocks(
 	return blocks, nil
 }
 
-func (c coordinator) Shares(_ context.Context, inputs journal.Inputs, phase int, _ string) ([]byte, error) {
+// Shares implements service.Compute.
+func (c Coordinator) Shares(_ context.Context, inputs journal.Inputs, phase int, _ string) ([]byte, error) {
 	return c.kept(inputs)[phase], nil
 }
 
-func (c coordinator) kept(inputs journal.Inputs) []engine.Shares {
-	kept, _ := c.shares.Load(inputs)
+func (c Coordinator) kept(inputs journal.Inputs) []engine.Shares {
+	kept, _ := c.cluster.shares.Load(inputs)
 	shares, _ := kept.([]engine.Shares)
 	return shares
+}
+
+// Blob implements jobs.Blobs.
+func (c Coordinator) Blob(ctx context.Context, hash string) ([]byte, error) {
+	return c.cluster.Store.Blob(ctx, hash)
+}
+
+// Job loads that of some inputs.
+func (c Coordinator) Job(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
+	return jobs.Load(ctx, c, inputs)
+}
+
+// Round does a task at once.
+func (c Coordinator) Round(ctx context.Context, inputs journal.Inputs, task *engine.Task) (*engine.Result, error) {
+	job, err := c.Job(ctx, inputs)
+	if err != nil {
+		return nil, err
+	}
+	return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})
 }

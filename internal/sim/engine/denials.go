@@ -28,29 +28,41 @@ func (*denialCount) String() string { return "denials" }
 
 func (*denialCount) do(_ context.Context, t *thread, position int) (any, error) {
 	users := denialUsers{}
+	return users, t.eachShard(position, func(shard *population.Shard) error { return users.add(t.job, shard, 1) })
+}
+
+// add counts a shard so many times: once, or minus once.
+func (d denialUsers) add(j *Job, shard *population.Shard, times int64) (err error) {
+	var drawn population.Resolver
 	var paths []resolver.DenialPath
-	return users, t.eachShard(position, func(shard *population.Shard) (err error) {
-		for i := 0; err == nil && i < shard.Len(); i++ {
-			shard.Draw(i, &t.drawn)
-			paths, err = t.job.root.AppendDenialPaths(paths[:0], &t.drawn, t.job.roster.Cache)
-			for _, path := range paths {
-				users[path] += t.drawn.Users
-			}
+	for i := 0; err == nil && i < shard.Len(); i++ {
+		shard.Draw(i, &drawn)
+		paths, err = j.root.AppendDenialPaths(paths[:0], &drawn, j.roster.Cache)
+		for _, path := range paths {
+			d[path] += times * drawn.Users
 		}
-		return err
-	})
+	}
+	return err
+}
+
+func (j *Job) denialTask() *Task {
+	const positions = 128
+	return j.overShards(&denialCount{}, positions)
 }
 
 func (r *Rehearsal) denialUsers(ctx context.Context) (denialUsers, error) {
-	const positions = 128
-	parts, err := ask[denialUsers](ctx, r, r.Job.overShards(&denialCount{}, positions))
+	parts, err := ask[denialUsers](ctx, r, r.Job.denialTask())
+	return sumOf(parts), err
+}
+
+func sumOf(parts []denialUsers) denialUsers {
 	all := denialUsers{}
 	for _, part := range parts {
 		for path, users := range part {
 			all[path] += users
 		}
 	}
-	return all, err
+	return all
 }
 
 // overTCP returns those who need it at a site, for a denial of some size. They leave a home that has none.

@@ -19,7 +19,7 @@ type errand interface {
 }
 
 func init() {
-	for _, e := range []errand{&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &gamble{}} {
+	for _, e := range []errand{&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &gamble{}, &holdingsIn{}} {
 		gob.Register(e)
 	}
 }
@@ -44,6 +44,10 @@ func ask[Answer any](ctx context.Context, r *Rehearsal, task *Task) ([]Answer, e
 	if err != nil {
 		return nil, err
 	}
+	return answersIn[Answer](result, task)
+}
+
+func answersIn[Answer any](result *Result, task *Task) ([]Answer, error) {
 	answers := make([]Answer, task.shards)
 	return answers, parallel.Try(len(answers), func(i int) error { return unpack(result.sheets[i], &answers[i]) })
 }

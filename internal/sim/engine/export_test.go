@@ -1,4 +1,18 @@
 package engine
 
+import "halvard.example/rollcall/internal/sim/resolver"
+
 // SharesRootWith reports whether each of two jobs gains from what the other has learned.
 func (j *Job) SharesRootWith(other *Job) bool { return j.root == other.root }
+
+// NoDrops returns the shares of a root that drops nothing.
+func (j *Job) NoDrops() []Shares { return j.NewTask(nil, 0).shares }
+
+// DenialTask returns the task that CountsDenials.
+func (j *Job) DenialTask() *Task { return j.denialTask() }
+
+// DenialUsersIn returns the sum in a result of that.
+func (j *Job) DenialUsersIn(result *Result) (map[resolver.DenialPath]int64, error) {
+	parts, err := answersIn[denialUsers](result, j.denialTask())
+	return sumOf(parts), err
+}

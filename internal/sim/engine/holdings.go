@@ -2,70 +2,187 @@ package engine
 
 import (
 	"context"
+	"runtime"
 	"sync"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
 
-// A Holding is what a resolver holds from one second until that of the next Holding.
-type Holding struct {
-	From int64
-	resolver.Holding
+// holdingsIn is the errand that replays everybody through a window. Each shard answers with its holdings.Sheet.
+type holdingsIn struct{ Window keyset.Span }
+
+func (*holdingsIn) String() string { return "holdings" }
+
+func (h *holdingsIn) do(_ context.Context, t *thread, position int) (any, error) {
+	shard, err := t.job.roster.Shard(position)
+	if err != nil {
+		return nil, err
+	}
+	table, err := h.replay(t, shard)
+	if err != nil {
+		return nil, err
+	}
+	return table.Sheet(), nil
 }
 
-// A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours.
-// They come in any order, and it must not keep them.
-type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
-
-// Holdings replays every resolver through the part of a window that lies within the phases whose
-// shares are given. It asks for a visitor for each shard, and works on several at once.
-func (j *Job) Holdings(
-	ctx context.Context, shares []Shares, window keyset.Span, visitor func(*population.Shard) HoldingsVisitor,
-) error {
-	scene, err := j.scene(ctx, shares)
-	if err != nil {
-		return err
+func (h *holdingsIn) replay(t *thread, shard *population.Shard) (_ *holdings.Table, err error) {
+	var (
+		b      holdings.Builder
+		course holdings.Course
+		text   []byte
+	)
+	note := func(from int64, held resolver.Holding) {
+		if n := len(course.Holdings); n == 0 || course.Holdings[n-1].Holding != held {
+			course.Holdings = append(course.Holdings, holdings.Holding{From: from, Holding: held})
+		}
 	}
-	window.To = min(window.To, scene.Until)
-	window.From = min(max(window.From, 0), window.To)
-	// The caches need not be played any further either.
-	scene = &fastforward.Scene{Root: scene.Root, Shares: scene.Shares, Until: window.To, Cache: scene.Cache}
-	players := sync.Pool{New: func() any { return &shardRecords{job: j, player: newPlayer(ctx, scene)} }}
-	return parallel.Try(j.Shards(), func(number int) error {
-		if err := ctx.Err(); err != nil {
-			return err
+	b.Rows = make([]holdings.Row, shard.Len())
+	routes := map[[population.MaxUpstreams]int]int32{}
+	for _, i := range t.lineUp(shard) {
+		if err := t.player.Interrupted(); err != nil {
+			return nil, err
 		}
-		shard, err := j.roster.Shard(number)
+		shard.Draw(i, &t.drawn)
+		id := string(shard.AppendID(text[:0], i))
+		text = text[:0]
+		for k := range t.drawn.Behaviours {
+			behaviour := &t.drawn.Behaviours[k]
+			begin(&course, behaviour)
+			if err := t.player.PlayWindow(t.drawn.Key, behaviour, h.Window, note); err != nil {
+				return nil, err
+			}
+			text = course.Append(text)
+		}
+		b.Rows[i] = holdings.Row{
+			ID: id, Plain: population.PlainID(id) == id, Users: t.drawn.Users, ObservedAt: observedAt(&t.drawn),
+			Life: b.LifeNumber(holdings.Life(text)),
+		}
+		b.Rows[i].Route, err = t.routeNumber(&b, routes)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		s, visit := players.Get().(*shardRecords), visitor(shard)
-		defer players.Put(s)
-		var drawn population.Resolver
-		var holdings [population.MaxBehaviours][]Holding
-		var list *[]Holding
-		note := func(from int64, held resolver.Holding) {
-			if len(*list) == 0 || (*list)[len(*list)-1].Holding != held {
-				*list = append(*list, Holding{from, held})
-			}
+	}
+	return &b.Table, nil
+}
+
+// begin makes a course that of a behaviour, without any holdings yet.
+func begin(c *holdings.Course, b *population.Behaviour) {
+	c.SendsSignals, c.SignalsOnlyPublished = b.Profile.SendsSignals, b.Profile.SignalsOnlyPublished
+	c.Switches, c.Holdings = c.Switches[:0], c.Holdings[:0]
+	follow := func(from int64, then *population.Behaviour) {
+		if wasOff := len(c.Switches)%2 == 1; wasOff != (then.Validation == population.Off) {
+			c.Switches = append(c.Switches, from)
 		}
-		for _, i := range s.lineUp(shard) {
-			if ctx.Err() != nil {
-				break
-			}
-			shard.Draw(i, &drawn)
-			for k := range drawn.Behaviours {
-				list, holdings[k] = &holdings[k], holdings[k][:0]
-				if err := s.player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, note); err != nil {
-					return err
-				}
-			}
-			visit(i, &drawn, holdings[:len(drawn.Behaviours)])
+	}
+	follow(keyset.Always, b)
+	for i := range b.Mends {
+		follow(b.Mends[i].At, &b.Mends[i].Then)
+	}
+}
+
+func observedAt(r *population.Resolver) int64 {
+	at := keyset.Always
+	for k := range r.Behaviours {
+		b := &r.Behaviours[k]
+		if !b.Observed {
+			return keyset.Always
 		}
-		return ctx.Err()
+		if k == 0 || b.ObservedAt < at {
+			at = b.ObservedAt
+		}
+	}
+	return at
+}
+
+// routeNumber returns that of the resolver at hand. Known has those so far, by the caches' indexes counted from one.
+func (t *thread) routeNumber(b *holdings.Builder, known map[[population.MaxUpstreams]int]int32) (int32, error) {
+	var key [population.MaxUpstreams]int
+	upstreams := t.drawn.Upstreams()
+	for i, index := range upstreams {
+		key[i] = index + 1
+	}
+	if number, found := known[key]; found {
+		return number, nil
+	}
+	var route holdings.Route
+	for _, index := range upstreams {
+		id, err := t.job.roster.ID(index)
+		if err != nil {
+			return 0, err
+		}
+		route = route.With(id)
+	}
+	known[key] = b.RouteNumber(route)
+	return known[key], nil
+}
+
+// until returns how far the task's caches need be played at most.
+func (t *Task) until() int64 {
+	if h, is := t.errand.(*holdingsIn); is {
+		return h.Window.To
+	}
+	return keyset.Never
+}
+
+// holdingsTask keeps to the part of a window that lies within the phases whose shares are given.
+func (j *Job) holdingsTask(shares []Shares, window keyset.Span) (*Task, *holdingsIn) {
+	window.To = min(window.To, j.schedule.SpanOf(len(shares)-1).To)
+	window.From = min(max(window.From, 0), window.To)
+	errand := &holdingsIn{window}
+	return j.NewTask(shares, len(shares)).with(errand, j.Shards()), errand
+}
+
+// Holdings replays every resolver through a window, as far as that lies within the phases whose shares are given.
+// It has a round do that, or else does it on all cores.
+func (j *Job) Holdings(
+	ctx context.Context, shares []Shares, window keyset.Span, round func(context.Context, *Task) (*Result, error),
+) (*holdings.Forecast, error) {
+	if round == nil {
+		round = func(ctx context.Context, task *Task) (*Result, error) {
+			return j.Compute(ctx, task, task.Shards(), Options{Threads: runtime.GOMAXPROCS(0)})
+		}
+	}
+	task, _ := j.holdingsTask(shares, window)
+	result, err := round(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	sheets, err := answersIn[holdings.Sheet](result, task)
+	return &holdings.Forecast{Sheets: sheets, FirstListed: j.roster.GeneratedShards()}, err
+}
+
+// Holdings returns the later job's, given the earlier job's for the same shares and window.
+func (r *Revision) Holdings(
+	ctx context.Context, earlier *holdings.Forecast, shares []Shares, window keyset.Span,
+) (*holdings.Forecast, error) {
+	task, errand := r.later.holdingsTask(shares, window)
+	scene, err := r.later.sceneOf(ctx, task)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		mu      sync.Mutex
+		without []string
+		with    []*holdings.Table
+	)
+	threads := sync.Pool{New: func() any { return r.later.newThread(ctx, task, scene, Options{}) }}
+	err = r.delta.Each(ctx, r.mostRows, func(before, after *population.Shard) error {
+		t := threads.Get().(*thread)
+		defer threads.Put(t)
+		table, err := errand.replay(t, after)
+		mu.Lock()
+		defer mu.Unlock()
+		with = append(with, table)
+		for i := range before.Len() {
+			without = append(without, string(before.AppendID(nil, i)))
+		}
+		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return earlier.Revised(ctx, without, with)
 }

@@ -7,9 +7,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
-	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -26,16 +25,19 @@ func TestHoldingsDoNotDependOnWhereTheirWindowBegins(t *testing.T) {
 			job := newJob(t, p, pop, seed)
 			_, shares, _ := rehearse(t, job, 0)
 			late := keyset.Span{From: p.End * int64(1+seed%7) / 8, To: p.End}
-			seenFrom := func(from int64) [][]engine.Holding {
-				all := make([][]engine.Holding, job.Roster().Len())
-				visitor := func(shard *population.Shard) engine.HoldingsVisitor {
-					return func(i int, _ *population.Resolver, holdings [][]engine.Holding) {
-						for _, own := range holdings {
-							all[shard.First+i] = append(all[shard.First+i], since(own, late.From)...)
+			seenFrom := func(from int64) (all [][]holdings.Holding) {
+				forecast := must.Have(job.Holdings(t.Context(), shares, keyset.Span{From: from, To: late.To}, nil))
+				for _, sheet := range forecast.Sheets {
+					var table holdings.Table
+					must.Have(0, table.Open(sheet))
+					for _, row := range table.Rows {
+						var own []holdings.Holding
+						for _, course := range table.Lives[row.Life].Courses() {
+							own = append(own, since(course.Holdings, late.From)...)
 						}
+						all = append(all, own)
 					}
 				}
-				must.Have(0, job.Holdings(t.Context(), shares, keyset.Span{From: from, To: late.To}, visitor))
 				return all
 			}
 			got := seenFrom(late.From)
@@ -48,10 +50,10 @@ func TestHoldingsDoNotDependOnWhereTheirWindowBegins(t *testing.T) {
 	}
 }
 
-func since(holdings []engine.Holding, from int64) []engine.Holding {
-	for len(holdings) > 1 && holdings[1].From <= from {
-		holdings = holdings[1:]
+func since(all []holdings.Holding, from int64) []holdings.Holding {
+	for len(all) > 1 && all[1].From <= from {
+		all = all[1:]
 	}
-	holdings[0].From = from
-	return holdings
+	all[0].From = from
+	return all
 }

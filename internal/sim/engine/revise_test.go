@@ -6,13 +6,16 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -20,6 +23,9 @@ import (
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/engine/enginetest"
+	"halvard.example/rollcall/internal/sim/holdings"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -129,6 +135,42 @@ func updated(t *testing.T, job *engine.Job, rows string) (*engine.Job, error) {
 	return engine.NewJob(job.Plan(), pop.Manifest, pop.AllChunks(), 1)
 }
 
+// A sideline is what else a Revision revises.
+type sideline struct {
+	forecast *holdings.Forecast
+	denials  *engine.Result
+	users    map[resolver.DenialPath]int64
+}
+
+// tallied revises an earlier one, unless the revision is nil.
+func tallied(t *testing.T, job *engine.Job, window keyset.Span, r *engine.Revision, earlier *sideline) *sideline {
+	s := new(sideline)
+	shares, task := job.NoDrops(), job.DenialTask()
+	if r == nil {
+		s.forecast = must.Have(job.Holdings(t.Context(), shares, window, nil))
+		s.denials = must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{}))
+	} else {
+		s.forecast = must.Have(r.Holdings(t.Context(), earlier.forecast, shares, window))
+		s.denials = must.Have(r.Denials(t.Context(), task, earlier.denials))
+	}
+	s.users = must.Have(job.DenialUsersIn(s.denials))
+	maps.DeleteFunc(s.users, func(_ resolver.DenialPath, users int64) bool { return users == 0 })
+	return s
+}
+
+func (s *sideline) plain() []string {
+	lines := []string{fmt.Sprint(s.users)}
+	for _, sheet := range s.forecast.Sheets {
+		var table holdings.Table
+		must.Have(0, table.Open(sheet))
+		for _, row := range table.Rows {
+			lines = append(lines, fmt.Sprint(row.ID, row.Users, row.ObservedAt, row.Plain,
+				table.Lives[row.Life].Courses(), slices.Collect(table.Routes[row.Route].Caches)))
+		}
+	}
+	return lines
+}
+
 func TestARevisionGivesWhatARoundWould(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
@@ -139,7 +181,8 @@ func TestARevisionGivesWhatARoundWould(t *testing.T) {
 		groups := []string{"]", "]", "]", ", {name: homes, count: 5, upstream: r5}]",
 			"]\nmends: [{owners: [a], add_keys: [K2], from: 50d}]", "]\nmends: [{owners: [fleet-2], add_keys: [K2]}]"}
 		last := computeAfresh(t, jobToRevise("groups: [{name: fleet, count: 3}"+groups[r.IntN(6)], drawRows(r, ids, ids)))
-		rows := ""
+		window := keyset.Span{From: r.Int64N(60) * input.Day, To: (60 + r.Int64N(70)) * input.Day}
+		rows, kept := "", tallied(t, last.Job, window, nil, nil)
 		for step := range steps {
 			if rows != "" && rows[0] != '-' && r.IntN(3) == 0 {
 				rows = "-" + rows
@@ -161,7 +204,10 @@ func TestARevisionGivesWhatARoundWould(t *testing.T) {
 			if !bytes.Equal(got.result, want.result) {
 				t.Fatalf("case %d differs after update %d:\n%.2000s\n%s", seed, step, rows, got.differenceFrom(want))
 			}
-			last = got
+			last, kept = got, tallied(t, job, window, revision, kept)
+			if diff := cmp.Diff(tallied(t, job, window, nil, nil).plain(), kept.plain()); diff != "" {
+				t.Fatalf("case %d differs after update %d:\n%.2000s\n%.2000s", seed, step, rows, diff)
+			}
 		}
 	}
 	if revised < *revisionCases*steps/2 {

@@ -22,7 +22,7 @@ type lack struct {
 
 // countLack lets a lack last until the day of the resolver's next signal, unless a later observation outranks it.
 // It returns the first day for which the lack does not count.
-func (c *comparing) countLack(t *tally, l life, found lack, next int) (day int) {
+func (c *comparing) countLack(t *tally, l sender, found lack, next int) (day int) {
 	if found.keys&c.known == 0 || c.isObservedFrom(l, c.second(found.day+1)) {
 		return found.day
 	}

@@ -27,21 +27,21 @@ func namesIn(p *plan.Plan, tags map[string]string) importer.KeyNames {
 }
 
 // chooseNames returns the given ones and, for a finding that joins the run's, those that it has of other keys.
-func (c *comparing) chooseNames(given Signals) (importer.KeyNames, error) {
-	names := importer.KeyNames{Plan: c.run.Job.Plan(), Tags: given.Tags}
+func (c *comparing) chooseNames(given map[string]string, joins bool) (importer.KeyNames, error) {
+	names := importer.KeyNames{Plan: c.run.Job.Plan(), Tags: given}
 	if err := names.Check(); err != nil {
 		return names, err
 	}
 	had := namesIn(names.Plan, c.run.Whole.KeyTags)
 	named := slices.Collect(maps.Values(had.Tags))
-	for tag, key := range given.Tags {
+	for tag, key := range given {
 		number, _ := strconv.ParseUint(tag, 10, 16)
 		was, ambiguous := had.OfTag(uint16(number))
 		isTaken := was != "" || names.Plan.Keys[key].Real() || slices.Contains(named, key)
 		c.retags = c.retags || ambiguous == nil && was != key && isTaken
 	}
-	if given.SaveIn != nil {
-		names = namesIn(names.Plan, c.run.Whole.TagsWith(given.Tags))
+	if joins {
+		names = namesIn(names.Plan, c.run.Whole.TagsWith(given))
 	}
 	return names, nil
 }
@@ -147,4 +147,60 @@ func apart(log *signals.Log, one, other string) map[sourceOnDay]bool {
 
 func hasTag(set []uint16, tag string) bool {
 	return slices.ContainsFunc(set, func(held uint16) bool { return strconv.Itoa(int(held)) == tag })
+}
+
+// nameKeys sets the keys to compare, and those that the log's tags stand for.
+func (c *comparing) nameKeys(names importer.KeyNames) error {
+	if err := names.CheckCounts(c.log); err != nil {
+		return err
+	}
+	tags := importer.CommonFirst(c.log.Holders())
+	c.keyOf = map[uint16]keyset.Keys{}
+	for _, tag := range tags {
+		name, err := names.OfTag(tag)
+		if err != nil {
+			return err
+		}
+		c.keyOf[tag] = c.timeline.Named(name)
+		c.known |= c.keyOf[tag]
+	}
+	if c.known == 0 {
+		return names.NoneNamed(tags)
+	}
+	// That nobody signals a key is news too, if we would have recognised it.
+	for name, key := range names.Plan.Keys {
+		if key.Real() {
+			c.known |= c.timeline.Named(name)
+		}
+	}
+	for _, name := range names.Tags {
+		c.known |= c.timeline.Named(name)
+	}
+	c.keys = nil
+	for _, name := range c.timeline.Names(c.known) {
+		c.keys = append(c.keys, c.timeline.Named(name))
+	}
+	return nil
+}
+
+// readSets turns the log's tags into keys. A source that signals only an unnamed key lacks the named ones, so it
+// must count against them.
+func (c *comparing) readSets() {
+	c.unnamed = c.published() &^ c.known
+	c.sets = make([]keyset.Keys, len(c.log.Sets))
+	for i, set := range c.log.Sets {
+		for _, tag := range set {
+			c.sets[i] |= cmp.Or(c.keyOf[tag], c.unnamed)
+		}
+	}
+}
+
+// published returns the keys that have been so by the last day compared.
+func (c *comparing) published() (keys keyset.Keys) {
+	for _, set := range c.timeline.Sets {
+		if set.From < c.second(c.days) {
+			keys |= set.Published
+		}
+	}
+	return keys
 }

@@ -78,7 +78,7 @@ func TestNamesThatAnEarlierReleaseChangedLiftNoLag(t *testing.T) {
 	run.KeyTags = swapped
 	var review journal.Review
 	of := service.Reviewed{Run: run, Judged: run}
-	must.Have(0, observe.Review(t.Context(), anEarlierRelease{r.Cluster}, of, &review))
+	must.Have(0, observe.ReviewBy(observe.NewReviewer(r.Coordinator()).Answer)(t.Context(), anEarlierRelease{r.Cluster}, of, &review))
 	if !slices.ContainsFunc(review.Days, func(day report.Signals) bool { return slices.Contains(day.Lagging, "K1") }) {
 		t.Errorf("got %v", review.Days)
 	}

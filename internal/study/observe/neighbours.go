@@ -47,7 +47,7 @@ func (n *neighbours) add(found lack) {
 }
 
 // unheard returns the keys that are still lacking on a day at the addresses which are silent on it.
-func (c *comparing) unheard(n *neighbours, l life, day int) (keys keyset.Keys) {
+func (c *comparing) unheard(n *neighbours, l sender, day int) (keys keyset.Keys) {
 	for _, sent := range n.lacks {
 		if sent.day < day && day < sent.next && !c.isObservedFrom(l, c.second(sent.day+1)) {
 			keys |= sent.keys

@@ -1,12 +1,11 @@
 package observe
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -25,31 +24,63 @@ type stretch struct {
 
 // A relay is a resolver that others forward to.
 type relay struct {
-	// mutex guards heard while the shards are played.
+	sender
+	number    int
+	upstreams []*relay
+	// depth is the length of the longest chain of caches above it, once it is known.
+	depth int
+
+	// mutex guards heard while the sheets are read.
 	mutex sync.Mutex
 	// heard has the distinct stretches of those behind it.
-	heard  map[stretch]bool
-	served records.Served
-
-	life     life
-	resolver records.Resolver
+	heard map[stretch]bool
 }
 
-// findRelays returns one for the index of each resolver that may be somebody's upstream.
-func findRelays(ctx context.Context, run *records.Run) (map[int]*relay, error) {
-	caches, err := run.Caches(ctx)
-	relays := map[int]*relay{}
-	for index, served := range caches {
-		relays[index] = &relay{heard: map[stretch]bool{}, served: served}
+// findRelays makes one for each resolver that may be somebody's upstream.
+func (c *comparing) findRelays(forecast *holdings.Forecast) error {
+	c.relays = map[string]*relay{}
+	add := func(id string) {
+		if c.relays[id] == nil {
+			c.relays[id] = &relay{number: len(c.relays), heard: map[stretch]bool{}}
+		}
 	}
-	return relays, err
+	roster := c.run.Job.Roster()
+	rows, complete := roster.CacheRows()
+	for _, index := range rows {
+		id, err := roster.ID(index)
+		if err != nil {
+			return err
+		}
+		add(id)
+	}
+	for i := 0; !complete && i < len(forecast.Sheets); i++ {
+		for _, route := range forecast.Sheets[i].Routes() {
+			for id := range route.Caches {
+				add(id)
+			}
+		}
+	}
+	return nil
 }
 
-// passOn tells a resolver's upstreams what it sends them, and reports whether it has any.
-func (c *comparing) passOn(from *population.Resolver, stretches []stretch) bool {
-	upstreams := records.Upstreams(from)
+func (c *comparing) relaysOn(route holdings.Route) (relays []*relay) {
+	for id := range route.Caches {
+		relays = append(relays, c.relays[id])
+	}
+	return relays
+}
+
+func numbersOf(relays []*relay) (numbers []int) {
+	for _, r := range relays {
+		numbers = append(numbers, r.number)
+	}
+	return numbers
+}
+
+// passOn tells a resolver's upstreams what it sends them.
+func passOn(upstreams []*relay, stretches []stretch) {
 	for i := 0; i < len(upstreams) && len(stretches) > 0; i++ {
-		r := c.relays[upstreams[i]]
+		r := upstreams[i]
 		r.mutex.Lock()
 		for _, s := range stretches {
 			s.unsure = s.unsure || len(upstreams) > 1
@@ -57,35 +88,38 @@ func (c *comparing) passOn(from *population.Resolver, stretches []stretch) bool 
 		}
 		r.mutex.Unlock()
 	}
-	return len(upstreams) > 0
 }
 
-// settleRelays adds the caches to a tally, once every resolver has been played.
-func (c *comparing) settleRelays(t *tally) error {
-	depths := map[*relay]int{}
+func (r *relay) findDepth() int {
+	if r.depth == 0 {
+		for _, upstream := range r.upstreams {
+			r.depth = max(r.depth, upstream.findDepth()+1)
+		}
+	}
+	return r.depth
+}
+
+// settleRelays returns the tally of the caches, once every sheet has been read.
+func (c *comparing) settleRelays(routes *records.Routes) *tally {
 	for _, r := range c.relays {
-		if len(r.life.Behaviours) > 0 {
-			depth, err := c.run.Job.Roster().Depth(&r.life.Behaviours[0])
-			if err != nil {
-				return err
-			}
-			depths[r] = depth
-		}
+		routes.AddCache(r.number, r.Users, numbersOf(r.upstreams))
 	}
-	deepestFirst := func(a, b *relay) int { return depths[b] - depths[a] }
+	t, served := c.newTally(), routes.Served()
+	deepestFirst := func(a, b *relay) int { return b.findDepth() - a.findDepth() }
 	for _, r := range slices.SortedFunc(maps.Values(c.relays), deepestFirst) {
-		r.life.served = r.served
+		r.served = served[r.number].Of(r.Users, c.run.MostUsers[r.ID])
 		heard := slices.Collect(maps.Keys(r.heard))
-		all := c.stretches(slices.Clone(heard), r.life)
-		if !c.passOn(r.life.Resolver, all) {
-			c.count(t, c.merge(all))
+		all := c.stretches(slices.Clone(heard), r.life, len(r.upstreams) > 0)
+		if len(r.upstreams) > 0 {
+			passOn(r.upstreams, all)
+		} else {
+			c.count(t, c.merge(all), 1)
 		}
-		sources := c.sourcesOf(r.resolver.ID)
-		if sent := c.sentBy(sources); sent != nil {
-			c.check(t, sent, c.neighboursOf(sources), r.life, heard)
+		if sources := c.sourcesOf(r.ID); len(sources) > 0 {
+			c.check(t, sources, r.sender, heard)
 		}
 	}
-	return nil
+	return t
 }
 
 // merge returns what one address shows of several resolvers. It counts for a key if any of them signals that.

@@ -1,59 +1,97 @@
 package observe
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 
-// reviewedLogs is about how many of the newest logs are judged day by day. Of the others, only the lacks count.
-const reviewedLogs = 32
+// A Question asks what a run's saved logs show against the forecast that it has now. It holds all that the answer
+// depends on, but for blobs that it names by their hashes. So any coordinator gives the same answer, at any time.
+type Question struct {
+	// Run and Judged are as in service.Reviewed.
+	Run    journal.Run `json:"run"`
+	Judged journal.Run `json:"judged"`
+	// Findings has the run's entries with signals or logs.
+	Findings []journal.Entry `json:"findings"`
+	// Terms names the plans to whose limits the run is held, and Falls the lists of the users that it has lost.
+	Terms []string `json:"terms"`
+	Falls []string `json:"falls,omitempty"`
+}
 
-// Review is a service.Reviewer.
-func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
-	run := of.Run
-	history, err := svc.Journal(ctx, run.Name)
-	if err != nil {
-		return err
+// An Answer has a finding for each of the newest days, and the days whose saved lags give way to those.
+type Answer struct {
+	Days      []report.Signals `json:"days,omitempty"`
+	Disproved []time.Time      `json:"disproved,omitempty"`
+	// Refusal is set in their place if the logs cannot be compared, and asking again would not help.
+	Refusal *fault.Error `json:"refusal,omitempty"`
+}
+
+// ReviewBy returns the service.Reviewer of saved logs. It only decides whether they must be compared again.
+func ReviewBy(ask func(context.Context, Question) (Answer, error)) service.Reviewer {
+	return func(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
+		history, err := svc.Journal(ctx, of.Run.Name)
+		if err != nil {
+			return err
+		}
+		review.Unlogged = firstUnlogged(history.Entries)
+		if !needsReview(of, history) {
+			return nil
+		}
+		answer, err := ask(ctx, questionOf(of, history))
+		if err != nil {
+			return err
+		}
+		if answer.Refusal != nil {
+			unnamed := of.Run.KeyTags == nil && !hasOtherResolvers(history.Entries, hasLogs)
+			if answer.Refusal.Kind == fault.BadInput && unnamed {
+				return nil // Earlier releases did not keep the names of the tags.
+			}
+			return answer.Refusal
+		}
+		lagged := slices.ContainsFunc(history.Entries, func(e journal.Entry) bool { return e.Signals.Lags() })
+		if lagged || slices.ContainsFunc(answer.Days, func(day report.Signals) bool { return day.Lags() }) {
+			review.Days, review.Disproved = answer.Days, answer.Disproved
+		}
+		return nil
 	}
-	review.Unlogged = firstUnlogged(history.Entries)
-	logs := wholeLogs(history)
-	outdated := len(of.MostUsers) > 0 || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
+}
+
+// needsReview reports whether the logs may now show something else than their saved findings. Another date for the next
+// step matters only to those from after the planned one.
+func needsReview(of service.Reviewed, history journal.History) bool {
+	run, logs := of.Run, wholeLogs(history)
+	outdated := len(of.Falls) > 0 || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
 	for _, entry := range history.Entries {
 		outdated = outdated || hasLogs(entry) && entry.Inputs != run.Inputs
 	}
-	if !outdated || len(logs) == 0 || of.Judged.Name != run.Name && !logs[0].Day.After(run.Phases[run.Saved+1].From) {
-		return nil
+	return outdated && len(logs) > 0 && (of.Judged.Name == run.Name || logs[0].Day.After(run.Phases[run.Saved+1].From))
+}
+
+// questionOf leaves out what tells a run from one that was only tried, or that has had a step approved since.
+func questionOf(of service.Reviewed, history journal.History) Question {
+	timeless := func(run journal.Run) journal.Run {
+		return journal.Run{
+			Name: run.Name, Inputs: run.Inputs, Users: run.Users,
+			Phases: run.Phases, Seeds: run.Seeds, Saved: run.Saved,
+			Signals: run.Signals, Lacks: run.Lacks, KeyTags: run.KeyTags, Retagged: run.Retagged,
+		}
 	}
-	opened, err := records.Open(ctx, svc, of.Judged)
-	if err != nil {
-		return err
+	q := Question{
+		Run: timeless(of.Run), Judged: timeless(of.Judged), Terms: history.PlansSinceReason(of.Run), Falls: of.Falls,
 	}
-	opened.MostUsers = of.MostUsers
-	recent, err := join(ctx, svc, logs[:min(len(logs), reviewedLogs)])
-	if err != nil {
-		return err
+	for _, e := range history.Entries {
+		if e.Signals != nil || hasLogs(e) {
+			e = journal.Entry{Seq: e.Seq, Inputs: e.Inputs, Signals: e.Signals, Logs: e.Logs}
+			q.Findings = append(q.Findings, e)
+		}
 	}
-	found, err := compareSignals(ctx, opened, Signals{Log: recent, SaveIn: svc, reviewed: &run})
-	switch {
-	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !hasOtherResolvers(history.Entries, hasLogs):
-		return nil // Earlier releases did not keep the names of the tags.
-	case err != nil || ctx.Err() != nil:
-		return cmp.Or(err, ctx.Err())
-	}
-	lagged := slices.ContainsFunc(history.Entries, func(e journal.Entry) bool { return e.Signals.Lags() })
-	lags := slices.ContainsFunc(found.findings, func(day report.Signals) bool { return day.Lags() })
-	if lagged || lags {
-		review.Days, review.Disproved = found.findings, found.disproved
-	}
-	return nil
+	return q
 }
 
 func hasLogs(entry journal.Entry) bool { return entry.Logs != nil }
@@ -85,9 +123,4 @@ func newestFirst(logs []journal.SavedLog) []journal.SavedLog {
 // wholeLogs returns those that are no summaries, the newest first.
 func wholeLogs(history journal.History) []journal.SavedLog {
 	return newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
-}
-
-func join(ctx context.Context, svc service.Service, logs []journal.SavedLog) (*signals.Log, error) {
-	joined, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs), 0, 0)
-	return joined, err
 }

@@ -27,7 +27,8 @@ import (
 func newNamed(t *testing.T, rows string) record {
 	r := newRecord(t, csv("id,users\nrest,1000000\n"+rows))
 	r.Local = service.NewLocal(service.Config{
-		Store: r.Store, Compute: r.Coordinator(), ReviewLogs: observe.Review, ReviewJumps: watch.Review,
+		Store: r.Store, Compute: r.Coordinator(),
+		ReviewLogs: observe.ReviewBy(observe.NewReviewer(r.Coordinator()).Answer), ReviewJumps: watch.Review,
 	})
 	r.Store.Now = func() time.Time { return time.Date(2027, 6, 19, 0, 0, 0, 0, time.UTC) }
 	return r
@@ -410,4 +411,14 @@ func (r record) amendLimits(change func(*plan.Limits)) {
 	p.Limits = new(*p.Limits)
 	change(p.Limits)
 	r.amend(service.AmendRequest{Plan: must.Have(p.MarshalJSON())})
+}
+
+func TestAnOldLogExcusesNoLaterLack(t *testing.T) {
+	for _, old := range []string{"", "2027-04-20 client 1\n"} {
+		r := newNamed(t, "")
+		r.amend(service.AmendRequest{Update: csv("id,users,upstream\ncache,1,\nclient,50000,cache\n")})
+		if found := r.compare(old + june(10, "cache 1")).Signals; !found.Lags() {
+			t.Errorf("with %q, %s", old, found)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/report"
 )
@@ -38,9 +39,7 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	if err != nil {
 		return save, err
 	}
-	logs := slices.DeleteFunc(sinceSummary(c.usable(save.history), c.given.first), func(log journal.SavedLog) bool {
-		return signals.DayOf(log.Day) > c.reach.last
-	})
+	logs := c.reachable(sinceSummary(c.usable(save.history), c.given.first))
 	posted := postedLists(c.log, save.history.Entries)
 	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, newestFirst(logs)), c.given.first, c.given.last)
 	if err != nil {
@@ -52,9 +51,8 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 			save.fresh = append(save.fresh, list)
 		}
 	}
-	all, _ := c.daysWithSignals()
-	c.compareOn(all)
-	c.summed = []signals.Day{all.last}
+	c.compareWholeLog()
+	c.summed = []signals.Day{c.last()}
 	// If each log adds to the last day of the one before, only this summary stays of use.
 	if slices.ContainsFunc(logs, func(log journal.SavedLog) bool { return isWholeBy(log, c.given.first-1) }) {
 		c.summed = append(c.summed, c.given.first-1)
@@ -76,15 +74,24 @@ func (c *comparing) usable(history journal.History) (logs []journal.SavedLog) {
 	return logs
 }
 
+// reachable drops the logs that are too late to be compared.
+func (c *comparing) reachable(logs []journal.SavedLog) []journal.SavedLog {
+	return slices.DeleteFunc(logs, func(log journal.SavedLog) bool { return signals.DayOf(log.Day) > c.reach.last })
+}
+
+func join(ctx context.Context, blobs jobs.Blobs, logs []journal.SavedLog) (*signals.Log, error) {
+	return signals.NewBuilder().Log().With(fetch(ctx, blobs, logs), 0)
+}
+
 // fetch yields some logs. It asks for many at a time, since each request costs a round with the quorum.
-func fetch(ctx context.Context, svc service.Service, logs []journal.SavedLog) iter.Seq2[signals.List, error] {
+func fetch(ctx context.Context, blobs jobs.Blobs, logs []journal.SavedLog) iter.Seq2[signals.List, error] {
 	const atOnce = 48
 	return func(yield func(signals.List, error) bool) {
 		for some := range slices.Chunk(logs, atOnce) {
 			lists := make([]signals.List, len(some))
 			err := parallel.Each(ctx, len(some), func(i int) (err error) {
 				lists[i].Day = signals.DayOf(some[i].Day)
-				lists[i].Data, err = svc.Blob(ctx, some[i].Hash)
+				lists[i].Data, err = blobs.Blob(ctx, some[i].Hash)
 				return err
 			})
 			for _, list := range lists {

@@ -9,8 +9,6 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -23,7 +21,8 @@ const largeParts, mostNamed = 10, 32
 
 // A witness is news of a large resolver on one of the compared days.
 type witness struct {
-	records.Resolver
+	ID    string
+	Users int64
 	lack
 	// settled is set if an observation is newer than the signals.
 	settled bool
@@ -72,56 +71,54 @@ func (c *comparing) noteLag(found report.Signals) {
 
 // isObservedFrom reports whether a resolver was observed at some second or later, whichever candidate it is.
 // A neighbour's signal is no observation of it, and neither are facts that cannot be read.
-func (c *comparing) isObservedFrom(l life, second int64) bool {
-	isOlder := func(b population.Behaviour) bool { return !b.Observed || b.ObservedAt < second }
-	if len(l.Behaviours) == 0 || slices.ContainsFunc(l.Behaviours, isOlder) {
+func (c *comparing) isObservedFrom(l sender, second int64) bool {
+	if l.ObservedAt < second {
 		return false
 	}
-	whole, err := c.run.Job.Roster().SpeaksForAll(l.describe().ID, second)
+	whole, err := c.run.Job.Roster().SpeaksForAll(l.ID, second)
 	return whole && err == nil
 }
 
-func (c *comparing) isPostedPrefix(l life) bool {
-	return len(c.postedPrefixes) > 0 && c.postedPrefixes[l.describe().ID]
+func (c *comparing) isPostedPrefix(l sender) bool {
+	return len(c.postedPrefixes) > 0 && c.postedPrefixes[l.ID]
 }
 
 // owed returns the keys that an awaited resolver must signal on a day, whatever an amendment has made of its forecast:
 // the needed ones that were published when it first lagged.
-func (c *comparing) owed(l life, day int) keyset.Keys {
+func (c *comparing) owed(l sender, day int) keyset.Keys {
 	if len(c.lagsFrom) == 0 {
 		return 0
 	}
-	from, lagged := c.lagsFrom[l.describe().ID]
+	from, lagged := c.lagsFrom[l.ID]
 	if !lagged || c.second(day) < from {
 		return 0
 	}
 	return c.needed[day] & l.publishedThroughout(max(from, 0), c.second(day+1))
 }
 
+// mayBeWitness reports whether a resolver is large or awaited.
+func (c *comparing) mayBeWitness(l sender) bool {
+	_, awaited := c.awaited[l.ID]
+	return awaited || l.served.Users > c.spare/largeParts
+}
+
 // hearSignal takes what one day of a resolver's own signals lack. A later observation outranks that.
-func (c *comparing) hearSignal(t *tally, l life, today lack) {
-	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
+func (c *comparing) hearSignal(t *tally, l sender, today lack) {
+	if !c.mayBeWitness(l) {
 		return
 	}
-	w := witness{l.describe(), today, c.isObservedFrom(l, c.second(today.day+1))}
-	w.Users = l.served.Users
+	w := witness{l.ID, l.served.Users, today, c.isObservedFrom(l, c.second(today.day+1))}
 	if w.settled {
 		w.keys = 0
 	}
-	if _, awaited := c.awaited[w.ID]; awaited || l.served.Users > c.spare/largeParts {
-		t.witnesses = append(t.witnesses, w)
-	}
+	t.witnesses = append(t.witnesses, w)
 }
 
 // hearObservation counts an awaited resolver as heard on every day, if an observation is newer than its lag.
-func (c *comparing) hearObservation(t *tally, l life) {
-	if len(c.awaited) == 0 {
-		return
-	}
-	who := l.describe()
-	if since, awaited := c.awaited[who.ID]; awaited && c.isObservedFrom(l, since) {
+func (c *comparing) hearObservation(t *tally, l sender) {
+	if since, awaited := c.awaited[l.ID]; awaited && c.isObservedFrom(l, since) {
 		for day := range c.days {
-			t.witnesses = append(t.witnesses, witness{who, lack{day: day}, true})
+			t.witnesses = append(t.witnesses, witness{l.ID, l.Users, lack{day: day}, true})
 		}
 	}
 }

@@ -15,17 +15,18 @@ func (r *Run) UsersAllowedBy(p *plan.Plan) int64 {
 	return p.Limits.UsersAllowed(r.Users)
 }
 
-// UsersGained returns how many more those are in a real rollover than under the strictest limits to which it is held.
-func (r *Run) UsersGained(ctx context.Context) (gained int64, _ error) {
-	if !r.Whole.Actual {
-		return 0, nil
-	}
-	plans, err := service.PlansSinceReason(ctx, r.service, r.Whole)
-	if err != nil {
-		return 0, err
-	}
-	for _, earlier := range plans {
+// UsersGained returns how many more those are in the run's own plan than in the strictest of some others.
+func (r *Run) UsersGained(others []*plan.Plan) (gained int64) {
+	for _, earlier := range others {
 		gained = max(gained, r.UsersAllowedBy(r.Job.Plan())-r.UsersAllowedBy(earlier))
 	}
-	return gained, nil
+	return gained
+}
+
+// Terms returns the plans to whose limits a real rollover is held.
+func (r *Run) Terms(ctx context.Context) ([]*plan.Plan, error) {
+	if !r.Whole.Actual {
+		return nil, nil
+	}
+	return service.PlansSinceReason(ctx, r.service, r.Whole)
 }

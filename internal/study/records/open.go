@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // Open prepares to read the records of a run on its own seed.
@@ -50,6 +51,11 @@ func (c Choice) open(ctx context.Context, chunks *chunkReader) (*Run, error) {
 // OpenAt is Open at a coordinator.
 func (c Choice) OpenAt(ctx context.Context, blobs jobs.Blobs, compute service.Compute) (*Run, error) {
 	job, err := jobs.Load(ctx, blobs, c.Inputs)
+	return c.With(job, blobs, compute), err
+}
+
+// With is OpenAt for a job that is at hand.
+func (c Choice) With(job *engine.Job, blobs jobs.Blobs, compute service.Compute) *Run {
 	var shares []string
 	for _, phase := range c.Phases[:c.Reported()] {
 		shares = append(shares, phase.Latest().SharesHash)
@@ -57,5 +63,5 @@ func (c Choice) OpenAt(ctx context.Context, blobs jobs.Blobs, compute service.Co
 	blocks := func(ctx context.Context, phase int) ([][]byte, error) {
 		return compute.Blocks(ctx, c.Inputs, phase, c.Phases[phase].Latest().Digest, shares)
 	}
-	return &Run{Choice: c, Job: job, blocks: blocks, blobs: blobs}, err
+	return &Run{Choice: c, Job: job, blocks: blocks, blobs: blobs}
 }

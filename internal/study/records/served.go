@@ -2,21 +2,12 @@ package records
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 )
-
-// Upstreams returns the indexes of the caches that a resolver asks. It goes by the first candidate, as load does.
-func Upstreams(r *population.Resolver) []int {
-	if len(r.Behaviours) == 0 {
-		return nil
-	}
-	return r.Behaviours[0].Upstreams
-}
 
 // A clientele is some users, and the index of each cache through which their queries may pass.
 type clientele struct {
@@ -51,13 +42,64 @@ func (h *Headcount) Add(s Served) (added int64) {
 	return added
 }
 
-// Caches returns, by index, whom each resolver serves that may be somebody's upstream.
-func (r *Run) Caches(ctx context.Context) (map[int]Served, error) {
-	above := map[int][]int{}
+// Routes adds up users by the caches that they ask, which the caller numbers from zero. The zero value has none.
+type Routes struct {
+	// above has those that each cache asks.
+	above   map[int][]int
+	byFirst map[[population.MaxUpstreams]int]*clientele
+}
+
+// AddCache takes a resolver that may be somebody's upstream.
+func (r *Routes) AddCache(number int, users int64, upstreams []int) {
+	if r.above == nil {
+		r.above = map[int][]int{}
+	}
+	r.above[number] = upstreams
+	r.AddClients(users, []int{number})
+}
+
+// AddClients takes the users of any other resolvers.
+func (r *Routes) AddClients(users int64, upstreams []int) {
+	if len(upstreams) == 0 {
+		return
+	}
+	var key [population.MaxUpstreams]int
+	for i, number := range upstreams {
+		key[i] = number + 1
+	}
+	if r.byFirst == nil {
+		r.byFirst = map[[population.MaxUpstreams]int]*clientele{}
+	}
+	if r.byFirst[key] == nil {
+		r.byFirst[key] = &clientele{caches: slices.Clone(upstreams)}
+	}
+	r.byFirst[key].users += users
+}
+
+// Served returns whom each cache serves.
+func (r *Routes) Served() map[int]Served {
+	served := map[int]Served{}
+	for _, c := range r.byFirst {
+		for i := 0; i < len(c.caches); i++ {
+			s := served[c.caches[i]]
+			served[c.caches[i]] = Served{s.Users + c.users, append(s.clienteles, c)}
+			for _, upstream := range r.above[c.caches[i]] {
+				if !slices.Contains(c.caches, upstream) {
+					c.caches = append(c.caches, upstream)
+				}
+			}
+		}
+	}
+	return served
+}
+
+// caches returns, by index, whom each resolver serves that may be somebody's upstream.
+func (r *Run) caches(ctx context.Context) (map[int]Served, error) {
+	isCache := map[int]bool{}
 	caches, known := r.Job.Roster().CacheRows()
 	note := func(_ int, _ int64, upstreams []int) {
 		for _, index := range upstreams {
-			above[index] = nil
+			isCache[index] = true
 		}
 	}
 	note(0, 0, caches)
@@ -65,36 +107,18 @@ func (r *Run) Caches(ctx context.Context) (map[int]Served, error) {
 	if !known {
 		err = r.eachLink(ctx, note)
 	}
-	if err != nil || len(above) == 0 {
+	if err != nil || len(isCache) == 0 {
 		return nil, err
 	}
-	byFirst := map[string]*clientele{}
-	err = r.eachLink(ctx, func(index int, users int64, first []int) {
-		if _, isCache := above[index]; isCache {
-			above[index], first = first, []int{index}
+	var routes Routes
+	err = r.eachLink(ctx, func(index int, users int64, upstreams []int) {
+		if isCache[index] {
+			routes.AddCache(index, users, upstreams)
+		} else {
+			routes.AddClients(users, upstreams)
 		}
-		if len(first) == 0 {
-			return
-		}
-		key := fmt.Sprint(first)
-		if byFirst[key] == nil {
-			byFirst[key] = &clientele{caches: first}
-		}
-		byFirst[key].users += users
 	})
-	served := map[int]Served{}
-	for _, c := range byFirst {
-		for i := 0; i < len(c.caches); i++ {
-			s := served[c.caches[i]]
-			served[c.caches[i]] = Served{s.Users + c.users, append(s.clienteles, c)}
-			for _, upstream := range above[c.caches[i]] {
-				if !slices.Contains(c.caches, upstream) {
-					c.caches = append(c.caches, upstream)
-				}
-			}
-		}
-	}
-	return served, err
+	return routes.Served(), err
 }
 
 // A Sender is the resolver that a source is.
@@ -117,14 +141,14 @@ func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, 
 	if err != nil || len(senders) == 0 {
 		return senders, err
 	}
-	caches, err := r.Caches(ctx)
+	caches, err := r.caches(ctx)
 	for index, s := range byIndex {
 		s.Served = caches[index].Of(s.Users, r.MostUsers[s.ID])
 	}
 	return senders, err
 }
 
-// Of completes what Caches has for a resolver, if anything, given its own users and the most that it has had.
+// Of completes what Routes has for a resolver, if anything, given its own users and the most that it has had.
 func (s Served) Of(own, most int64) Served {
 	s.Users = max(s.Users, own) + max(most-own, 0)
 	return s
@@ -143,7 +167,7 @@ func (r *Run) eachLink(ctx context.Context, visit func(index int, users int64, u
 		users, upstreams := make([]int64, shard.Len()), make([][]int, shard.Len())
 		for i := range users {
 			shard.Draw(i, &drawn)
-			users[i], upstreams[i] = drawn.Users, slices.Clone(Upstreams(&drawn))
+			users[i], upstreams[i] = drawn.Users, slices.Clone(drawn.Upstreams())
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

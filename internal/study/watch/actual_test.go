@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // asActual turns to a real rollover of the same inputs, which has saved some steps and then has another limit.
@@ -102,21 +103,27 @@ func TestAReportHasNoSealWhileAnOutageHidesObjections(t *testing.T) {
 	f.asActual(2, "1%")
 	f.capture("after", switchAt, hour, map[string]int64{bank: 60})
 	must.Have(f.Save(must.Have(f.Look(t.Context()))))
-	for trouble, sealed := range map[error]bool{
-		nil: true, fault.BadInputf("no repeat mends this"): true,
-		fault.Unavailablef("no coordinator"): false, context.DeadlineExceeded: false,
-	} {
-		must.Have(0, f.Connect(func(ctx context.Context, svc service.Service) error {
+	shownWith := func(trouble error) (shown report.Report) {
+		must.Have(0, f.Connect(func(ctx context.Context, svc service.Service) (err error) {
 			cluster := svc.(servicetest.Eager)
 			cluster.Compute(t, f.Run)
-			shown, err := service.NewLocal(service.Config{
+			shown, err = service.NewLocal(service.Config{
 				Store: cluster.Store, Compute: cluster.Coordinator(),
 				ReviewJumps: func(context.Context, service.Service, service.Reviewed, *journal.Review) error { return trouble },
 			}).Report(ctx, f.Run)
-			if (shown.Seal != "") != sealed {
-				t.Errorf("after %v, the report has the seal %q", trouble, shown.Seal)
-			}
 			return err
 		}))
+		return shown
+	}
+	for _, c := range []struct {
+		trouble error
+		sealed  bool
+	}{
+		{fault.BadInputf("no repeat mends this"), true}, {fault.Unavailablef("no coordinator"), false},
+		{context.DeadlineExceeded, false}, {nil, true}, {fault.Unavailablef("no coordinator, but too late"), true},
+	} {
+		if seal := shownWith(c.trouble).Seal; (seal != "") != c.sealed {
+			t.Errorf("after %v, the report has the seal %q", c.trouble, seal)
+		}
 	}
 }

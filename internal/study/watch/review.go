@@ -42,7 +42,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	if err != nil || of.Judged.Name != of.Run.Name {
 		return err
 	}
-	looks := history.JumpsToReview(of.Run.Inputs, len(of.MostUsers) > 0)
+	looks := history.JumpsToReview(of.Run.Inputs, len(of.Falls) > 0)
 	lists, names := map[string][]netip.Addr{}, map[string]bool{}
 	for _, look := range looks {
 		if lists[look.Jumped] != nil {
@@ -88,10 +88,13 @@ func sendersOf(
 	if err != nil {
 		return nil, err
 	}
-	run.MostUsers = of.MostUsers
+	run.MostUsers, err = service.MostUsers(ctx, svc, of.Falls)
+	if err != nil {
+		return nil, err
+	}
 	senders, err := run.Senders(ctx, names)
 	had := map[string]*records.Sender{}
-	for id, users := range of.MostUsers {
+	for id, users := range run.MostUsers {
 		had[population.PlainID(id)] = &records.Sender{Served: records.Served{Users: users}}
 	}
 	for _, name := range names {

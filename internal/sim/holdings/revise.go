@@ -1,0 +1,114 @@
+package holdings
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// A Forecast has a row for every resolver of a population.
+type Forecast struct {
+	// Sheets has the generated resolvers, and from FirstListed on the inventory's rows in order of id.
+	// Until it is revised, each is the shard of that number.
+	Sheets      []Sheet
+	FirstListed int
+	// firstIDs has that of each listed sheet's range.
+	firstIDs []string
+}
+
+// Bytes returns the memory that it holds.
+func (f *Forecast) Bytes() (n int) {
+	for _, s := range f.Sheets {
+		n += len(s)
+	}
+	return n
+}
+
+// A change is a row of some table, or else the id of one that is gone.
+type change struct {
+	Row
+	of *Table
+}
+
+// Revised returns the forecast without some of the inventory's rows, and then with those of some tables.
+func (f *Forecast) Revised(ctx context.Context, without []string, with []*Table) (*Forecast, error) {
+	var changes []change
+	for _, t := range with {
+		for _, row := range t.Rows {
+			changes = append(changes, change{row, t})
+		}
+	}
+	for _, id := range without {
+		changes = append(changes, change{Row: Row{ID: id}})
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return strings.Compare(a.ID, b.ID) })
+	changes = slices.CompactFunc(changes, func(a, b change) bool { return a.ID == b.ID })
+
+	next := &Forecast{Sheets: slices.Clone(f.Sheets), FirstListed: f.FirstListed, firstIDs: f.firstIDs}
+	if len(next.Sheets) == next.FirstListed {
+		next.Sheets = append(next.Sheets, new(Table).Sheet())
+	}
+	listed := next.Sheets[next.FirstListed:]
+	if err := next.findRanges(ctx, listed); err != nil {
+		return nil, err
+	}
+	before := func(i int) int {
+		return sort.Search(len(changes), func(k int) bool {
+			return i < len(listed) && changes[k].ID >= next.firstIDs[i]
+		})
+	}
+	return next, parallel.Each(ctx, len(listed), func(i int) (err error) {
+		if own := changes[before(i):before(i+1)]; len(own) > 0 {
+			listed[i], err = listed[i].with(own)
+		}
+		return err
+	})
+}
+
+// findRanges fixes them, before any of the sheets can have lost its rows.
+func (f *Forecast) findRanges(ctx context.Context, listed []Sheet) error {
+	if f.firstIDs != nil {
+		return nil
+	}
+	f.firstIDs = make([]string, len(listed))
+	return parallel.Each(ctx, len(listed)-1, func(i int) error {
+		var t Table
+		if err := t.Open(listed[i+1]); err != nil || len(t.Rows) == 0 {
+			return errDamaged
+		}
+		f.firstIDs[i+1] = strings.Clone(t.Rows[0].ID)
+		return nil
+	})
+}
+
+// with returns the sheet after some changes, which are in order of id.
+func (s Sheet) with(changes []change) (Sheet, error) {
+	var old Table
+	if err := old.Open(s); err != nil {
+		return "", err
+	}
+	var b Builder
+	b.Rows = make([]Row, 0, len(old.Rows)+len(changes))
+	add := func(row Row, of *Table) {
+		row.Life, row.Route = b.LifeNumber(of.Lives[row.Life]), b.RouteNumber(of.Routes[row.Route])
+		b.Rows = append(b.Rows, row)
+	}
+	rows := old.Rows
+	for _, c := range changes {
+		for ; len(rows) > 0 && rows[0].ID <= c.ID; rows = rows[1:] {
+			if rows[0].ID != c.ID {
+				add(rows[0], &old)
+			}
+		}
+		if c.of != nil {
+			add(c.Row, c.of)
+		}
+	}
+	for _, row := range rows {
+		add(row, &old)
+	}
+	return b.Sheet(), nil
+}

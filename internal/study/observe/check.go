@@ -1,0 +1,94 @@
+package observe
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// isTelling reports whether a source matters even if its resolver is neither large nor awaited: it is of the days whose
+// contradictions are listed, or some signal is without a key that is compared. No other signal can make a lack.
+func (c *comparing) isTelling(sent []signals.Signal) bool {
+	lacks := func(s signals.Signal) bool { return (c.known|c.unnamed)&^c.sets[s.Set] != 0 }
+	return slices.ContainsFunc(sent, lacks) || c.listsContradictions && c.given.hasAny(sent)
+}
+
+// check sets some sources' signals beside the forecast of the resolver that has their name, and of those behind that.
+func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {
+	sent := c.sentBy(sources)
+	if c.given.hasAny(sent) {
+		t.registered++
+	}
+	several := c.neighboursOf(sources)
+	var found Contradiction
+	var lacks, holds keyset.Keys
+	contradict := func(day int, lacking, holding keyset.Keys) {
+		found.Days++
+		if found.Days == 1 {
+			found.From = c.date(day)
+		}
+		found.To = c.date(day)
+		lacks |= lacking
+		holds |= holding
+	}
+	var last lack
+	endLack := func(next int) {
+		if several == nil && last.keys&c.needed[last.day] != 0 {
+			c.carry(t, addressDay{last, sources[0], next})
+		}
+		until := c.countLack(t, l, last, next)
+		if until > last.day {
+			t.lasting = append(t.lasting, lasting{report.Lack{ID: l.ID, Users: l.served.Users}, last, until})
+		}
+		if first := int(c.given.first - c.first); until > first && last.day < first {
+			contradict(last.day, last.keys&c.known, 0)
+		}
+	}
+	blind := c.isPostedPrefix(l)
+	hear := func(today lack) {
+		if several != nil {
+			several.add(today)
+			unheard := c.unheard(several, l, today.day)
+			if unheard&c.known != 0 && unheard&c.known == last.keys&c.known && today.keys&c.known == 0 {
+				return
+			}
+			today.keys |= unheard
+		}
+		owed := c.owed(l, today.day)
+		blind = blind && today.keys&owed == 0
+		if !blind {
+			c.hearSignal(t, l, lack{today.day, today.keys & (c.known&c.needed[today.day] | owed)})
+		}
+		endLack(today.day)
+		last = today
+	}
+	c.eachDay(sent, func(day int, signalled standing) {
+		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
+		allowOthers(&allowed, heard, day)
+		// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
+		shown := signalled.always & signalled.ever
+		lacking := allowed.always &^ shown
+		holding := signalled.ever & c.known &^ allowed.ever
+		if l.sendsSignals() {
+			unnamed := c.unnamed &^ signalled.ever // A later command may name those keys.
+			hear(lack{day, lacking | unnamed | c.owed(l, day)&^shown})
+		}
+		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
+			contradict(day, lacking, holding)
+		}
+	})
+	endLack(c.days)
+	if several != nil {
+		for _, own := range several.lacks {
+			c.carry(t, own)
+		}
+	}
+	if found.Days > 0 && c.listsContradictions {
+		found.place = l.place
+		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
+		found.Holds = append([]string{}, c.timeline.Names(holds)...)
+		t.contradictions = append(t.contradictions, found)
+	}
+}

@@ -1,0 +1,241 @@
+package observe
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/holdings"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/keyset"
+)
+
+// reviewedLogs is about how many of the newest logs are judged day by day. Of the others, only the lacks count.
+const reviewedLogs = 32
+
+// A Coordinator is what a Reviewer needs of the node that it is part of.
+type Coordinator interface {
+	jobs.Blobs
+	service.Compute
+	// Job returns that of some inputs, and Round has the workers do one of its tasks.
+	Job(context.Context, journal.Inputs) (*engine.Job, error)
+	Round(context.Context, journal.Inputs, *engine.Task) (*engine.Result, error)
+}
+
+// A Reviewer answers Questions. It keeps the last forecast and the last joined log of each run, and builds on those
+// where that gives just what it would find afresh. It is safe for concurrent use.
+type Reviewer struct {
+	node Coordinator
+	// turn lets one question be answered at a time, since the next can mostly build on it.
+	turn      chan struct{}
+	answers   *memo.Memo[string, Answer]
+	forecasts *memo.Memo[string, keptForecast]
+	logs      *memo.Memo[string, keptLog]
+}
+
+// NewReviewer returns one that has kept nothing yet.
+func NewReviewer(node Coordinator) *Reviewer {
+	const answers, runs = 16, 4
+	return &Reviewer{
+		node: node, turn: make(chan struct{}, 1),
+		answers:   memo.NewShared[string](answers, memo.AsJSON[Answer]),
+		forecasts: memo.NewShared[string](runs, func(k keptForecast) int { return k.Bytes() }),
+		logs:      memo.NewShared[string](runs, func(k keptLog) int { return k.Bytes() }),
+	}
+}
+
+// Answer fails if another coordinator, or a later try, may do better.
+func (r *Reviewer) Answer(ctx context.Context, q Question) (Answer, error) {
+	text, err := json.Marshal(q)
+	if err := cmp.Or(err, jobs.CheckModel(q.Judged.Inputs)); err != nil {
+		return Answer{}, err
+	}
+	answer, err := r.answers.Await(ctx, journal.Hash(text), func() (answer Answer, err error) {
+		select {
+		case r.turn <- struct{}{}:
+			defer func() { <-r.turn }()
+		case <-ctx.Done():
+			return answer, ctx.Err()
+		}
+		err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
+			answer, err = r.review(ctx, q)
+			return cmp.Or(ctx.Err(), err)
+		})
+		return answer, err
+	})
+	if errors.Is(err, memory.ErrTooLarge) {
+		err = fault.Refusedf("a coordinator stopped while comparing the saved logs: %w", err).
+			WithFix("raise its budget")
+	}
+	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused || kind == fault.NotFound {
+		return Answer{Refusal: fault.From(err)}, nil
+	}
+	return answer, err
+}
+
+// review compares the logs as if they were all saved again at once.
+func (r *Reviewer) review(ctx context.Context, q Question) (Answer, error) {
+	c, err := r.begin(ctx, q)
+	if err != nil {
+		return Answer{}, err
+	}
+	history := journal.History{Run: q.Run.Name, Entries: q.Findings}
+	logs := wholeLogs(history)
+	recent := logs[:min(len(logs), reviewedLogs)]
+	if _, err := c.chooseDays(daysOf(recent), false); err != nil {
+		return Answer{}, err
+	}
+	logs = slices.Concat(recent, c.reachable(logs[len(recent):]))
+	c.log, err = r.joined(ctx, q.Run.Name, logs, c.given.first)
+	if err != nil {
+		return Answer{}, err
+	}
+	c.compareWholeLog()
+	if err := c.nameKeys(namesIn(c.run.Job.Plan(), q.Run.KeyTags)); err != nil {
+		return Answer{}, err
+	}
+	c.readSets()
+	c.findAwaited(q.Findings)
+	terms, err := jobs.Plans(ctx, r.node, q.Terms)
+	if err != nil {
+		return Answer{}, err
+	}
+	// A run's own forecast goes on to the next step, so that it serves the logs of the days to come too.
+	days := dayRange{max(signals.DayOf(logs[len(logs)-1].Day), c.reach.first), c.last()}
+	if q.Judged.Name == q.Run.Name {
+		days.last = c.reach.last
+	}
+	forecast, err := r.forecast(ctx, c.run, c.window(days))
+	if err != nil {
+		return Answer{}, err
+	}
+	found, err := c.compare(ctx, forecast, terms, toSave{history: history})
+	if err != nil {
+		return Answer{}, err
+	}
+	return Answer{Days: found.findings, Disproved: found.disproved}, nil
+}
+
+// begin opens the judged run. The logs, lags and margins are those of the real one, even if the forecast is a branch's.
+func (r *Reviewer) begin(ctx context.Context, q Question) (*comparing, error) {
+	job, err := r.node.Job(ctx, q.Judged.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	run := records.Choice{Run: q.Judged, Whole: q.Run}.With(job, r.node, r.node)
+	run.MostUsers, err = service.MostUsers(ctx, r.node, q.Falls)
+	if err != nil {
+		return nil, err
+	}
+	c := &comparing{run: run, timeline: job.Timeline()}
+	return c, c.findReach(ctx, run.FirstUnsealed())
+}
+
+func daysOf(logs []journal.SavedLog) (days []signals.Day) {
+	for _, log := range logs {
+		days = append(days, signals.DayOf(log.Day))
+	}
+	return slices.Compact(days)
+}
+
+// takeOver returns what a memo has for a run, if anything.
+func takeOver[V any](kept *memo.Memo[string, V], run string) (value V, found bool) {
+	value, err := kept.Get(run, func() (none V, _ error) { return none, errors.ErrUnsupported })
+	return value, err == nil
+}
+
+// A keptLog has the signals of some saved logs. Of the days before one, it has only each source's last.
+type keptLog struct {
+	*signals.Log
+	of    []journal.SavedLog
+	first signals.Day
+}
+
+// joined returns that of some logs, which come from the newest.
+func (r *Reviewer) joined(
+	ctx context.Context, run string, logs []journal.SavedLog, first signals.Day,
+) (*signals.Log, error) {
+	kept, found := takeOver(r.logs, run)
+	if !found || kept.first > first || len(journal.Without(kept.of, logs)) > 0 {
+		kept = keptLog{Log: signals.NewBuilder().Log()}
+	}
+	fresh := journal.Without(logs, kept.of)
+	if len(fresh) == 0 && kept.first == first {
+		return kept.Log, nil
+	}
+	log, err := kept.With(fetch(ctx, r.node, fresh), first)
+	if err == nil {
+		r.logs.Replace(run, keptLog{log, logs, first})
+	}
+	return log, err
+}
+
+// A keptForecast is that of some inputs in a window, under the shares with some hashes.
+type keptForecast struct {
+	*holdings.Forecast
+	inputs journal.Inputs
+	shares []string
+	window keyset.Span
+}
+
+// forecast has the workers replay everybody, unless the run's last differs only by updates of a few rows.
+func (r *Reviewer) forecast(ctx context.Context, run *records.Run, window keyset.Span) (*holdings.Forecast, error) {
+	wanted := keptForecast{inputs: run.Inputs, window: window}
+	for _, phase := range run.Phases[:run.FirstUnsealed()] {
+		wanted.shares = append(wanted.shares, phase.Seal.SharesHash)
+	}
+	kept, found := takeOver(r.forecasts, run.Name)
+	found = found && kept.window == window && slices.Equal(kept.shares, wanted.shares)
+	if found && kept.inputs == run.Inputs {
+		return kept.Forecast, nil
+	}
+	var err error
+	shares := make([]engine.Shares, len(wanted.shares))
+	for phase := 0; err == nil && phase < len(shares); phase++ {
+		shares[phase], err = service.FetchShares(ctx, r.node, r.node, run.Run, phase)
+	}
+	if err == nil && found {
+		wanted.Forecast, err = r.revised(ctx, kept, run, shares)
+	}
+	if err == nil && wanted.Forecast == nil {
+		wanted.Forecast, err = run.Job.Holdings(ctx, shares, window,
+			func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+				return r.node.Round(ctx, run.Inputs, task)
+			})
+	}
+	if err == nil {
+		r.forecasts.Replace(run.Name, wanted)
+	}
+	return wanted.Forecast, err
+}
+
+// revised returns nil if that cannot be done, or is not worth it.
+func (r *Reviewer) revised(
+	ctx context.Context, kept keptForecast, run *records.Run, shares []engine.Shares,
+) (*holdings.Forecast, error) {
+	const partOfAll = 6
+	earlier, err := r.node.Job(ctx, kept.inputs)
+	if err != nil {
+		return nil, ctx.Err() // It may have been that of a deleted run.
+	}
+	revision := run.Job.RevisionOf(earlier, max(run.Job.Roster().Len()/partOfAll, population.ShardSize))
+	if revision == nil {
+		return nil, nil
+	}
+	forecast, err := revision.Holdings(ctx, kept.Forecast, shares, kept.window)
+	if err != nil {
+		return nil, ctx.Err()
+	}
+	return forecast, nil
+}
