@@ -16,6 +16,8 @@ type pace struct {
 	// effort is the work that a round may spend on flips, in halves of its fixed cost. It falls where each answer
 	// changes the next second's load, so that even a little ahead actors are played in vain.
 	effort int
+	// fixed is the cost of a round, in work.
+	fixed int
 	// idle is the work that the troupes could do while a round travels, if they are many and far away. loose is set
 	// while they play less than that again. What is in vain then costs nothing, and a narrow window would cost rounds.
 	idle  int
@@ -43,6 +45,7 @@ func (p *pace) lead() int64 {
 // allowance returns that of the next cue, given a Stage's slack.
 func (p *pace) allowance(slack int) int {
 	const distant = 1 << 14
+	p.fixed = slack * troupe.WorkOfPlay
 	p.idle = max(slack-distant, 0) * troupe.WorkOfPlay
 	return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1
 }
@@ -88,6 +91,10 @@ func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 		p.width = min(2*p.width, widest)
 	}
 	p.loose = found.Again < p.idle
+	const scansInWork, strides = 12, 4
+	if found.Scanned > scansInWork*(found.Work+p.fixed) && found.First+1 < cue.Window {
+		p.width = min(p.width, max(strides*p.stride, p.width*3/4))
+	}
 	if 8*found.InVain > found.Flips && !p.loose {
 		p.width = min(p.width, roundsToSettle*p.stride)
 	}

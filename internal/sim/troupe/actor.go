@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // An actor is a role, and what it means to send before its horizon.
@@ -70,6 +71,8 @@ type part struct {
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
 	picked       [1 << 10]int32
 	newlyWatched []uint64
+	// leaves holds the shares of each lane in the page that is being checked.
+	leaves [plan.MaxSites << siteShift]load.Leaf
 	// spelt is room for the draws of a line.
 	spelt   []load.Draw
 	told    told
@@ -78,6 +81,7 @@ type part struct {
 	outbox  outbox
 	bounds  []bounds
 	counter load.Count
+	dials   dials
 
 	player fastforward.Player
 	log    load.Log
@@ -100,7 +104,7 @@ type part struct {
 
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
 const (
-	firstReach, runnersReach = 4, 12
+	firstReach, runnersReach = 4, 4
 	wary, furthest           = 64, 128
 )
 
@@ -184,8 +188,8 @@ func (p *part) begin(ctx context.Context) {
 // tellAgain has it tell all that the leader has forgotten.
 func (p *part) tellAgain() {
 	p.siftAll()
-	for i := range p.slots {
-		p.slots[i].told = 0
+	for s := range p.all {
+		s.told = 0
 	}
 	for _, l := range p.told.lines {
 		if l.place < 0 {
@@ -214,8 +218,11 @@ func (p *part) hasMuchToDo() bool {
 			work += perTurn
 		}
 	}
-	for i := range p.slotsBefore(cue.Ahead) {
-		work += 1 + int(p.slots[i].count)
+	for i := range p.pagesBefore(cue.Ahead) {
+		slots := p.within(i, cue.Frontier, cue.Ahead)
+		for k := range slots {
+			work += 1 + int(slots[k].count)
+		}
 	}
 	return work*p.peers >= worthSharing
 }

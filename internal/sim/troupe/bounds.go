@@ -42,8 +42,8 @@ type bounds struct {
 	toldUntil int64
 	// grain is what each bound is a multiple of, so that few differ. It is negative for a lane without a limit.
 	grain lanes
-	// dense is set if the last count had so many tries that it is quicker not to fold them.
-	dense bool
+	// exactCounts is how many of the next are, since a rough one was too loose.
+	exactCounts int
 }
 
 // bounded is one page of bounds. Its steps hold for all later pages too.
@@ -198,37 +198,64 @@ func (p *part) count(site int) error {
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
 	}
+	p.weed(&p.going[site])
 	p.found.Counted += len(p.going[site])
-	var all int64
-	for tile := (keyset.Span{To: span.From}); tile.To < span.To; {
-		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, !b.dense, len(p.going[site]))
-		p.countLines(site, tile)
-		all += b.read(&p.counter, tile)
-		if err := p.player.Interrupted(); err != nil {
+	for i := range p.going[site] {
+		if l := &p.going[site][i]; l.Period == load.Flowing {
+			b.raise(&l.Tries, span)
+		}
+	}
+	const beforeAnotherTry = 8
+	if b.exactCounts == 0 {
+		tight, err := p.countTiles(site, span, false)
+		if !tight || err != nil {
 			return err
 		}
+		b.exactCounts = beforeAnotherTry
 	}
-	const triesPerLine = 4
-	b.effort = int(all/triesPerLine + (span.To-span.From)/load.FoldedCells)
-	b.dense = all > 4*(span.To-span.From)
-	return nil
+	b.exactCounts--
+	_, err := p.countTiles(site, span, true)
+	return err
 }
 
-func (p *part) countLines(site int, tile keyset.Span) {
-	going := p.going[site]
-	for i := 0; i < len(going); i++ {
-		switch l := &going[i]; {
-		case !p.stands(l):
-			*l, going = going[len(going)-1], going[:len(going)-1]
-			i--
-		case l.Period == load.Flowing:
-			p.bounds[site].raise(&l.Tries, tile)
-		default:
-			p.counter.Add(&l.Tries)
+// countTiles does so with the lines that are no floods. Unless it is exact, it takes the seconds of each page together
+// that are so far apart, and each quick series as if it lasted throughout. It reports whether so many tries
+// have taken so much of the part's share of the site that it is worth being exact.
+func (p *part) countTiles(site int, span keyset.Span, exact bool) (tight bool, _ error) {
+	b := &p.bounds[site]
+	var all int64
+	var most lanes
+	for tile := (keyset.Span{To: span.From}); tile.To < span.To; {
+		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, !exact, len(p.going[site]))
+		for i := range p.going[site] {
+			if l := &p.going[site][i]; l.Period != load.Flowing && (exact || !p.dials.add(&l.Tries, tile)) {
+				p.counter.Add(&l.Tries)
+			}
+		}
+		p.counter.End()
+		dialled, tries := p.dials.read(tile.To - tile.From)
+		for page := pageOf(tile.From); page <= pageOf(tile.To-1); page++ {
+			peak, sum := p.counter.Page(page << load.PageBits)
+			peak.Add(dialled)
+			b.pages[page-b.first].tries = peak.Lanes(load.All)
+			all += sum.Sum().Whole()
+			most = most.with(b.pages[page-b.first].tries)
+		}
+		all += tries
+		if err := p.player.Interrupted(); err != nil {
+			return false, err
 		}
 	}
-	p.going[site] = going
-	p.counter.End()
+	const triesPerLine, dense = 4, 4
+	b.effort = int(all/triesPerLine + (span.To-span.From)/load.FoldedCells)
+	for transport, grain := range b.grain {
+		tight = tight || grain >= 0 && most[transport] > grain*grainsInCapacity/2
+	}
+	return tight && all > dense*(span.To-span.From), nil
+}
+
+func (l lanes) with(other lanes) lanes {
+	return lanes{max(l[keyset.UDP], other[keyset.UDP]), max(l[keyset.TCP], other[keyset.TCP])}
 }
 
 func (b *bounds) lengthen(pages int) {
@@ -240,20 +267,11 @@ func (b *bounds) lengthen(pages int) {
 	b.pages = b.room[:pages]
 }
 
-// read takes the bounds of a tile from its count. It returns the number of tries.
-func (b *bounds) read(count *load.Count, tile keyset.Span) (all int64) {
-	for page := pageOf(tile.From); page <= pageOf(tile.To-1); page++ {
-		peak, sum := count.Page(page << load.PageBits)
-		b.pages[page-b.first].tries = peak.Lanes(load.All)
-		all += sum.Sum().Whole()
-	}
-	return all
-}
+// The grains of all parts come to no more than one in so many of a capacity.
+const grainsInCapacity = 8
 
 // findGrains does so for a site, and reports whether it has a limit before the horizon.
 func (p *part) findGrains(site int) (limited bool) {
-	// The grains of all parts come to no more than one in so many of a capacity.
-	const grainsInCapacity = 8
 	b, span := &p.bounds[site], keyset.Span{From: p.cue.Frontier, To: p.cue.Horizon}
 	for transport := range keyset.Transports {
 		b.grain[transport] = -1

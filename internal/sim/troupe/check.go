@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/plan"
 )
 
 // findDoubts lists the seconds of each page of the window in which tickets may not hold: those whose shares have been
@@ -34,7 +33,7 @@ type flip struct{ place, at int32 }
 func (p *part) check() {
 	allowance := p.cue.Allowance*p.Size/p.Roster.Shards()/p.peers + 1
 	for i := 0; i < min(len(p.doubts), len(p.slots)) && p.found.Checked == p.cue.Window; i++ {
-		in, zero := &p.doubts[i], (p.firstSlot+int64(i))<<load.PageBits
+		in, zero := &p.doubts[i], p.zeroOf(i)
 		if *in == (load.Seconds{}) {
 			continue
 		}
@@ -42,7 +41,11 @@ func (p *part) check() {
 			p.found.Checked = zero
 			return
 		}
-		p.findFlips(&p.slots[i], zero, in)
+		p.flipped = p.flipped[:0]
+		slots := p.within(i, p.cue.Frontier, p.cue.Window)
+		for k := range slots {
+			p.findFlips(&slots[k], zero, in)
+		}
 		if left := allowance - p.found.Flips; len(p.flipped) > left {
 			p.found.Checked = min(zero+secondsWith(p.flipped, left), p.cue.Window)
 		}
@@ -55,12 +58,13 @@ func (p *part) check() {
 }
 
 func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
-	p.flipped = p.flipped[:0]
 	drops := func(site int) bool { return p.shares.BandAt(site, load.OverBoth, zero).Least != load.All }
 	if s.count == 0 || s.doubts == 0 && !slices.ContainsFunc(p.dropping, drops) {
 		return
 	}
-	var leaves [plan.MaxSites << siteShift]load.Leaf
+	leaves := p.leaves[:len(p.bounds)<<siteShift]
+	clear(leaves)
+	p.found.Scanned += int(s.count)
 	for from := 0; from < int(s.count); from += len(p.picked) {
 		count := 0
 		for i, stub := range s.stubs[from:min(from+len(p.picked), int(s.count))] {

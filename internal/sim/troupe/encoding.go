@@ -98,8 +98,8 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 	encoded := make([][]byte, 1+len(sets))
 	parallel.ForIf(points > worthSharing, len(sets), func(i int) { encoded[1+i] = encodePoints(sets[i]) })
 	encoded[0] = appendInts(nil, a.First, a.Checked, a.Complete, int64(a.Flips), int64(a.InVain),
-		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown),
-		int64(a.Ration))
+		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Scanned),
+		int64(a.Unknown), int64(a.Ration))
 	encoded[0] = binary.AppendUvarint(encoded[0], uint64(len(sets)))
 	for _, set := range encoded[1:] {
 		encoded[0] = appendInts(encoded[0], int64(len(set)))
@@ -114,7 +114,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	*a = Answer{
 		Findings: Findings{
 			in.Int(), in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
-			int(in.Int()), int(in.Int()),
+			int(in.Int()), int(in.Int()), int(in.Int()),
 		},
 		Unknown: load.Rate(in.Int()), Ration: int(in.Int()),
 	}

@@ -49,6 +49,8 @@ type Findings struct {
 	// Logged counts the entries before Ahead, Watched those that were told or vouched for, and Counted the entries
 	// that went into new bounds.
 	Logged, Watched, Counted int
+	// Scanned counts the tickets that were gone through, to check or withdraw some of them.
+	Scanned int
 }
 
 // NoFindings returns those of nobody.
@@ -66,6 +68,7 @@ func (f *Findings) Add(other *Findings) {
 	f.Complete, f.Counted = min(f.Complete, other.Complete), f.Counted+other.Counted
 	f.Work, f.Again = f.Work+other.Work, f.Again+other.Again
 	f.Logged, f.Watched = f.Logged+other.Logged, f.Watched+other.Watched
+	f.Scanned += other.Scanned
 }
 
 // Stripes is how many sets the pages fall into, by their number. The points of each can be added up apart.

@@ -20,9 +20,10 @@ type outbox struct {
 		figure    Figure
 	}
 	used bool
-	// sheets adds up the tries of the page at hand, by their lane. opened lists those that have any.
+	// sheets adds up the tries of the page that begins at zero, by their lane. opened lists those that have any.
 	sheets [plan.MaxSites << siteShift]sheet
 	opened []Figure
+	zero   int32
 	// spareCells holds empty ones for a page. pages holds a list for each that has ended, and room is what is left of
 	// the piece of memory that they fill. spent holds all those pieces, and spareRoom those of earlier rounds.
 	spareCells       []*[load.PageSeconds]load.Rate
@@ -54,13 +55,13 @@ func (o *outbox) open(lane Figure, cells []load.Rate) {
 	s.cells, o.opened = cells, append(o.opened, lane)
 }
 
-// endPage closes the sheets, for a page that begins at some second.
-func (o *outbox) endPage(zero int64) {
+// endPage closes the sheets.
+func (o *outbox) endPage() {
 	for _, lane := range o.opened {
 		s := &o.sheets[uint8(lane)]
 		if len(s.cells) == load.PageSeconds {
 			cells := (*[load.PageSeconds]load.Rate)(s.cells)
-			o.read(cells, s.seconds, Point{At: int32(zero), Figure: lane})
+			o.read(cells, s.seconds, Point{At: o.zero, Figure: lane})
 			o.spareCells = append(o.spareCells, cells)
 		}
 		s.cells, *s.seconds = nil, load.Seconds{}

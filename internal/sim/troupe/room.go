@@ -3,8 +3,6 @@ package troupe
 import (
 	"slices"
 	"unsafe"
-
-	"halvard.example/rollcall/internal/sim/load"
 )
 
 // Two rules bound what a troupe holds. Its ration limits the entries that stand, and a part that holds more than those
@@ -86,9 +84,8 @@ func (p *part) keepToRoom() {
 
 func (p *part) tidyRack() {
 	p.spareRolls, p.ticketRoom = [len(p.spareRolls)][]roll{}, 0
-	for i := range p.slots {
-		s := &p.slots[i]
-		p.sift(s, (p.firstSlot+int64(i))<<load.PageBits)
+	for s, zero := range p.all {
+		p.sift(s, zero)
 		if room := roomFor(int(s.count)); room < len(s.stubs) {
 			s.moveTo(newRoll(room))
 		}

@@ -133,13 +133,13 @@ func (p *part) keepGoing(l *line) {
 
 // weed drops the lines that are void or over.
 func (p *part) weed(lines *[]line) {
-	kept := (*lines)[:0]
-	for i := range *lines {
-		if l := &(*lines)[i]; p.stands(l) {
-			kept = append(kept, *l)
-		}
+	all, kept := *lines, 0
+	for i := range all {
+		stands := oneIf(int64(all[i].Last) >= p.cue.Frontier) & oneIf(all[i].version == p.versions[all[i].place])
+		all[kept] = all[i]
+		kept += stands
 	}
-	*lines = kept
+	*lines = all[:kept]
 }
 
 func (p *part) stands(l *line) bool {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
 // A ticket is a try, a draw, or both. It is void once its actor has another version.
@@ -37,7 +38,8 @@ type roll struct {
 
 func newRoll(room int) roll { return roll{make([]stub, room), make([]ticket, room)} }
 
-// A slot holds the tickets of one page.
+// A slot holds the tickets of one page. In a storm that may be most of them, while a round takes only a few seconds.
+// The slot is then split, and has one for each so many seconds instead.
 type slot struct {
 	roll
 	// It has so many, of which the first have been told, and some of those withdrawn.
@@ -48,7 +50,10 @@ type slot struct {
 	doubts load.Share
 	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
 	watched uint64
+	split   *[load.PageSeconds / splitSeconds]slot
 }
+
+const splitSeconds = 8
 
 func (s *slot) moveTo(other roll) {
 	copy(other.stubs, s.stubs[:s.count])
@@ -71,7 +76,9 @@ type rack struct {
 // pass drops the slots before a second's.
 func (r *rack) pass(frontier int64) {
 	for ; len(r.slots) > 0 && r.firstSlot < pageOf(frontier); r.firstSlot++ {
-		r.free(r.slots[0].roll)
+		for _, s := range r.whole(0) {
+			r.free(s.roll)
+		}
 		r.slots[0] = slot{}
 		r.slots = r.slots[1:]
 	}
@@ -111,9 +118,37 @@ func (r *rack) enlarge(s *slot, tickets int) {
 	s.moveTo(larger)
 }
 
-// slotsBefore returns those that begin before a second.
-func (r *rack) slotsBefore(second int64) []slot {
-	return r.slots[:min(pageOf(second-1)+1-r.firstSlot, int64(len(r.slots)))]
+// pagesBefore returns how many of its pages begin before a second.
+func (r *rack) pagesBefore(second int64) int {
+	return int(min(pageOf(second-1)+1-r.firstSlot, int64(len(r.slots))))
+}
+
+// zeroOf returns the first second of the page at some place.
+func (r *rack) zeroOf(place int) int64 { return (r.firstSlot + int64(place)) << load.PageBits }
+
+// within returns the slots that hold those tickets of the page at some place which lie in a span.
+func (r *rack) within(place int, from, to int64) []slot {
+	split, zero := r.slots[place].split, r.zeroOf(place)
+	if split == nil {
+		return r.slots[place : place+1]
+	}
+	inPage := func(second int64) int64 { return min(max(second, zero), zero+load.PageSeconds) - zero }
+	return split[inPage(from)/splitSeconds : (inPage(to)+splitSeconds-1)/splitSeconds]
+}
+
+// whole returns all that do so for any of its seconds.
+func (r *rack) whole(place int) []slot { return r.within(place, keyset.Always, keyset.Never) }
+
+// all yields each slot that is not split, with the first second of its page.
+func (r *rack) all(yield func(*slot, int64) bool) {
+	for place := range r.slots {
+		slots := r.whole(place)
+		for i := range slots {
+			if !yield(&slots[i], r.zeroOf(place)) {
+				return
+			}
+		}
+	}
 }
 
 func (r *rack) slotOf(page int64) *slot {

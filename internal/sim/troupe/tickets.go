@@ -12,6 +12,9 @@ func (p *part) issue(place int32, draws []load.Draw) {
 	for i := range draws {
 		d := &draws[i]
 		s := p.slotOf(pageOf(int64(d.At)))
+		if s.split != nil {
+			s = &s.split[stub(d.At).second()/splitSeconds]
+		}
 		if int(s.count) >= len(s.stubs) {
 			p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 		}
@@ -75,32 +78,70 @@ func oneIf(so bool) (one int) {
 }
 
 func (p *part) siftAll() {
-	for i := range p.slots {
-		p.sift(&p.slots[i], (p.firstSlot+int64(i))<<load.PageBits)
+	for s, zero := range p.all {
+		p.sift(s, zero)
 	}
+}
+
+// splitCrowded does so with the slots before Ahead, if that is near.
+func (p *part) splitCrowded() {
+	const near, crowded = load.PageSeconds / 4, 1 << 11
+	for i := 0; i < p.pagesBefore(p.cue.Ahead) && p.cue.Ahead-p.cue.Frontier <= near; i++ {
+		if s := &p.slots[i]; s.count >= crowded {
+			p.sift(s, p.zeroOf(i))
+			p.split(s)
+		}
+	}
+}
+
+func (p *part) split(s *slot) {
+	split := new([load.PageSeconds / splitSeconds]slot)
+	for _, stub := range s.stubs[:s.count] {
+		split[stub.second()/splitSeconds].told++
+	}
+	for i := range split {
+		count := int(split[i].told)
+		split[i] = slot{swept: s.swept, doubts: s.doubts, watched: s.watched}
+		if count > 0 {
+			p.enlarge(&split[i], count+p.growth(count)/2)
+		}
+	}
+	for i, stub := range s.stubs[:s.count] {
+		own := &split[stub.second()/splitSeconds]
+		own.stubs[own.count], own.tickets[own.count] = stub, s.tickets[i]
+		own.count, own.told = own.count+1, own.told+int32(oneIf(i < int(s.told)))
+	}
+	p.free(s.roll)
+	*s = slot{split: split}
 }
 
 // sweep withdraws the void tickets before Ahead, and tells the new ones.
 func (p *part) sweep() {
-	slots := p.slotsBefore(p.cue.Ahead)
-	for i := range slots {
-		s, zero := &slots[i], (p.firstSlot+int64(i))<<load.PageBits
-		if s.swept < p.voided {
-			p.withdraw(s, zero)
+	for i := range p.pagesBefore(p.cue.Ahead) {
+		slots, zero := p.within(i, p.cue.Frontier, p.cue.Ahead), p.zeroOf(i)
+		for k := range slots {
+			p.sweepSlot(&slots[k], zero)
 		}
-		if s.told < s.count {
-			s.count = p.moveUp(s, int(s.told), p.cue.Frontier-zero)
-			p.tell(s, zero, s.stubs[s.told:s.count], s.tickets[s.told:s.count])
-		}
-		s.told, s.swept = s.count, p.round
-		p.outbox.endPage(zero)
-		if 2*s.withdrawn > s.told {
-			p.sift(s, zero)
-		}
+		p.outbox.endPage()
+	}
+}
+
+func (p *part) sweepSlot(s *slot, zero int64) {
+	if s.swept < p.voided {
+		p.withdraw(s, zero)
+	}
+	if s.told < s.count {
+		s.count = p.moveUp(s, int(s.told), p.cue.Frontier-zero)
+		p.tell(s, zero, s.stubs[s.told:s.count], s.tickets[s.told:s.count])
+	}
+	s.told, s.swept = s.count, p.round
+	if 2*s.withdrawn > s.told {
+		p.sift(s, zero)
 	}
 }
 
 func (p *part) withdraw(s *slot, zero int64) {
+	p.found.Scanned += int(s.told)
 	for from := 0; from < int(s.told); from += len(p.picked) {
 		picked := p.pick(s, p.pickVoid(s, from))
 		for _, i := range picked {
@@ -163,6 +204,7 @@ func (p *part) sheetOf(s *slot, zero int64, lane Figure) *sheet {
 }
 
 func (p *part) openSheet(s *slot, zero int64, lane Figure) {
+	p.outbox.zero = int32(zero)
 	if s.watched>>lane.Site()&1 == 1 {
 		p.outbox.open(lane, nil)
 	} else {
@@ -183,15 +225,20 @@ func (p *part) watchTickets() {
 		}
 	}
 	for i, sites := range p.newlyWatched {
-		page := p.firstSlot + int64(i)
-		s := p.slotOf(page)
-		s.watched |= sites
-		for k := 0; k < int(s.told) && sites != 0; k++ {
-			t, second := &s.tickets[k], s.stubs[k].second()
-			if sites>>t.lane().Site()&1 == 1 && page<<load.PageBits+second >= p.cue.Frontier {
-				p.sheetOf(s, page<<load.PageBits, t.lane()).add(second, load.Rate(t.weight))
-			}
+		p.slotOf(p.firstSlot + int64(i))
+		slots := p.whole(i)
+		for k := 0; k < len(slots) && sites != 0; k++ {
+			p.watchSlot(&slots[k], p.zeroOf(i), sites)
 		}
-		p.outbox.endPage(page << load.PageBits)
+		p.outbox.endPage()
+	}
+}
+
+func (p *part) watchSlot(s *slot, zero int64, sites uint64) {
+	s.watched |= sites
+	for i, stub := range s.stubs[:s.told] {
+		if t := &s.tickets[i]; sites>>t.lane().Site()&1 == 1 && zero+stub.second() >= p.cue.Frontier {
+			p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
+		}
 	}
 }

@@ -123,6 +123,7 @@ func (t *Troupe) take(cue *Cue) {
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
 	p.keepToRoom()
+	p.splitCrowded()
 	p.review()
 	p.open()
 	p.check()

@@ -122,6 +122,7 @@ func (p *part) turn(place int32, again bool) error {
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
 		a.reach, a.stumbles = min(a.reach, runnersReach)/4, 0
 	}
+	again = p.recall(place) || again
 	from, stands := p.ready(place, again)
 	if stands && p.run(place, from) {
 		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2

@@ -1,6 +1,9 @@
 package troupe
 
 import (
+	"math"
+	"slices"
+
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -35,18 +38,43 @@ func (t *Troupe) hasNews(site int) bool {
 // review tells of the load in the spans that the cue adds, and issues the tickets that its drops call for.
 func (p *part) review() {
 	p.watchTickets()
-	for site, going := range p.going {
-		added, trusted := p.watches[site].added, &p.trusts[site]
-		for i := 0; i < len(going) && p.hasNews(site); i++ {
-			l := &going[i]
-			if p.stands(l) && (len(added) == 0 || !p.tellLine(l, added)) {
-				p.vouch(l, trusted.lowered, true)
-				continue
-			}
-			*l, going = going[len(going)-1], going[:len(going)-1]
-			i--
+	for site := range p.going {
+		if p.hasNews(site) {
+			p.reviewLines(site)
 		}
-		p.going[site] = going
+	}
+}
+
+func (p *part) reviewLines(site int) {
+	added, lowered := p.watches[site].added, p.trusts[site].lowered
+	news, over := keyset.Span{From: keyset.Never, To: keyset.Always}, 0
+	for _, span := range slices.Concat(added, lowered) {
+		news = keyset.Span{From: min(news.From, span.From), To: max(news.To, span.To)}
+	}
+	for lines := range slices.Chunk(p.going[site], len(p.picked)) {
+		count := 0
+		for i := range lines {
+			l := &lines[i]
+			p.picked[uint(count)%uint(len(p.picked))] = int32(i)
+			count += oneIf(l.From(news.From) <= min(int64(l.Last), news.To-1))
+			over += oneIf(int64(l.Last) < p.cue.Frontier)
+		}
+		var sum uint32
+		for _, i := range p.picked[:count] {
+			sum += p.versions[lines[i].place] + uint32(p.keys[lines[i].place])
+		}
+		p.fetched += int32(sum)
+		for _, i := range p.picked[:count] {
+			if l := &lines[i]; p.stands(l) && (len(added) == 0 || !p.tellLine(l, added)) {
+				p.vouch(l, lowered, true)
+			} else {
+				l.Last = math.MinInt32
+				over++
+			}
+		}
+	}
+	if 4*over > len(p.going[site]) {
+		p.weed(&p.going[site])
 	}
 }
 

@@ -20,7 +20,6 @@ func (p *part) play(place int32) error {
 	}
 	player.Become(own.Cache)
 	a.dropMiddle()
-	p.recall(place)
 	err := p.bring(a, &u.base)
 	if err != nil {
 		return err
