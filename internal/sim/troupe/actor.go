@@ -102,9 +102,11 @@ type part struct {
 	fetched int32
 }
 
-// Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
+// Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much,
+// but where no drop is in sight, nothing is lost by more.
 const (
 	firstReach, runnersReach = 4, 4
+	calmReach                = 12
 	wary, furthest           = 64, 128
 )
 
@@ -153,7 +155,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 	} else if bytes > 0 {
 		p.runners, p.folded = make([]runners, 1), newFolded(actors, bytes)
 	}
-	p.frugal = p.isTight()
+	p.stubs.frugal, p.cards.frugal = p.isTight(), p.isTight()
 	p.log.Grown, p.log.Flooded = p.grown, p.flooded
 	return p
 }
@@ -221,7 +223,7 @@ func (p *part) hasMuchToDo() bool {
 	for i := range p.pagesBefore(cue.Ahead) {
 		slots := p.within(i, cue.Frontier, cue.Ahead)
 		for k := range slots {
-			work += 1 + int(slots[k].count)
+			work += 1 + len(slots[k].stubs)
 		}
 	}
 	return work*p.peers >= worthSharing

@@ -2,7 +2,6 @@ package troupe
 
 import (
 	"math/bits"
-	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/plan"
@@ -114,7 +113,7 @@ func (o *outbox) add(at int64, figure Figure, amount load.Rate) {
 // Push is append for a list that may grow long. It leaves less garbage on the way.
 func Push(list []Point, p Point) []Point {
 	if len(list) == cap(list) {
-		list = slices.Grow(list, max(len(list)+1, 16))
+		list = withRoom(list, max(len(list)/2, 16))
 	}
 	return append(list, p)
 }

@@ -1,8 +1,6 @@
 package troupe
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/sim/load"
 )
 
@@ -19,11 +17,11 @@ type toldLine struct {
 	place, earlier int32
 }
 
-// add makes room by dropping those that have ended before the frontier.
-func (all *told) add(l *line, frontier int64) {
+// add makes room by dropping those that have ended before the frontier, and then for some more.
+func (all *told) add(l *line, frontier int64, more func(length int) int) {
 	if len(all.lines) == cap(all.lines) {
 		all.weed(frontier)
-		all.lines = slices.Grow(all.lines, len(all.lines)/2+len(all.latest)/16+1)
+		all.lines = withRoom(all.lines, more(len(all.lines))+len(all.latest)/16+1)
 	}
 	all.append(&l.Tries, l.place)
 }

@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
 // A Config says who is in a troupe, and what it plays.
@@ -58,7 +59,7 @@ type Troupe struct {
 	calm []int64
 	// dropping lists the sites that do so in the window.
 	dropping []int
-	// Short lines that begin before spellsUntil become tickets at once.
+	// Short lines that begin before spellsUntil become tickets at once, even if they are not watched.
 	spellsUntil int64
 	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
 	checked int64
@@ -107,6 +108,9 @@ func (t *Troupe) take(cue *Cue) {
 	}
 	t.findDoubts()
 	t.dropping, t.spellsUntil = t.dropping[:0], cue.Horizon+VolumeSeconds(t.ttl)
+	if t.entriesEach() < MostRation/2 { // Each page with any takes room of its own.
+		t.spellsUntil = keyset.Always
+	}
 	for site, orders := range cue.Sites {
 		t.shares.Guess(site, orders.Guess)
 		t.watches[site].follow(orders.Watch, cue.Frontier)

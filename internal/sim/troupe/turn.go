@@ -167,7 +167,7 @@ func (p *part) run(place int32, from int64) bool {
 	p.left = min(p.actors[place].reach, runnersReach)
 	limit := p.limitAt(u.Home(), p.left)
 	if p.calm[u.Home()] == limit {
-		p.left = min(runnersReach, p.furthest)
+		p.left = min(calmReach, p.furthest)
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	p.log.Few, p.log.SinglyUntil = p.fewAt(u.Home(), true), p.spellsUntil

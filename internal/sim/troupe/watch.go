@@ -90,7 +90,7 @@ func (p *part) tellLine(l *line, spans []keyset.Span) (done bool) {
 		p.spell(l)
 	} else if p.tellTries(&l.Tries, spans, 1) && !l.told {
 		l.told = true
-		p.told.add(l, p.cue.Frontier)
+		p.told.add(l, p.cue.Frontier, p.growth)
 	}
 	return done
 }

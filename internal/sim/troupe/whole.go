@@ -77,7 +77,7 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 		p.left = 2 * furthest
 	case base.Stands() && a.stumbles < 8:
 		p.left = min(max(a.reach, 2)<<a.stumbles, p.furthest)
-		limit = p.limitAt(base.Home(), min(a.reach, runnersReach)<<a.stumbles)
+		limit = p.limitAt(base.Home(), min(a.reach, calmReach)<<a.stumbles)
 	case p.left < wary:
 		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
 	}
