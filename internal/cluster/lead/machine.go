@@ -97,6 +97,8 @@ type Machine struct {
 	actions     Actions
 	// awaited holds the tick at which each run was last asked about, and asked those asked about here.
 	awaited, asked map[string]int
+	// opened holds the sweeps that have finished a run since nothing was pending.
+	opened map[string]bool
 	// isolated is the last tick in which it was cut off. Until listensUntil it then waits to hear from its peers.
 	isolated, listensUntil int
 
@@ -108,7 +110,7 @@ type Machine struct {
 func New(name, model string, peers int) *Machine {
 	return &Machine{
 		name: name, model: model, peerCount: peers, now: 1,
-		byName: map[string]*run{}, awaited: map[string]int{}, asked: map[string]int{},
+		byName: map[string]*run{}, awaited: map[string]int{}, asked: map[string]int{}, opened: map[string]bool{},
 	}
 }
 
@@ -270,12 +272,15 @@ func (m *Machine) update(state journal.Run) {
 		r.ledSince = m.now
 	}
 	r.Run, r.seen = state, m.now
+	m.notePioneer(r)
 }
 
 func (m *Machine) decide() {
 	busy, able := m.underWay(), m.able()
-	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
+	for _, r := range m.runs {
 		m.advance(r, &busy, able)
+	}
+	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
 		// A write's answer can overtake Changes, which must not then bring back an older state.
 		over := !m.wanted(r) && !r.writing && r.computing == nil && r.Version <= m.version
 		if over {
@@ -283,6 +288,9 @@ func (m *Machine) decide() {
 		}
 		return over
 	})
+	if len(m.runs) == 0 {
+		clear(m.opened)
+	}
 	m.recall(&busy)
 	m.room = busy.room(m.staff)
 }
@@ -330,7 +338,7 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 // admit begins a run if there is room for it.
 func (m *Machine) admit(r *run, mine bool, busy *workload) {
 	c := m.plan(&r.Run, m.priority(r), busy)
-	if resumes := r.displaced && r.polled && busy.readmits(); !resumes && !busy.admits(&c) {
+	if resumes := r.displaced && r.polled && busy.readmits(); !resumes && (!busy.admits(&c) || m.follows(r, busy)) {
 		return
 	}
 	if !mine {

@@ -28,6 +28,8 @@ type world struct {
 	nodes  []*node
 	takes  int  // ticks for a computation
 	split  bool // the coordinators cannot hear each other
+	// distinct counts the runs of a sweep that have nothing in common.
+	distinct int
 	// abandoned holds the runs for which nobody waits.
 	abandoned map[string]bool
 	// solving has the computations spend their time where they are not displaced.
@@ -50,7 +52,7 @@ type computation struct {
 }
 
 func newWorld(t *testing.T, coordinators int) *world {
-	w := &world{t: t, ledger: journal.NewLedger(), takes: 40, abandoned: map[string]bool{}}
+	w := &world{t: t, ledger: journal.NewLedger(), takes: 40, distinct: 1000, abandoned: map[string]bool{}}
 	for i := range coordinators {
 		w.nodes = append(w.nodes, &node{
 			Machine: New(fmt.Sprint("coordinator-", i), model, coordinators-1), threads: threads,

@@ -76,17 +76,22 @@ func (m *Machine) workers() (all, vacant int) {
 	return all, vacant
 }
 
+// hasPlenty reports whether there are background runs enough for nearly all workers.
+func (m *Machine) hasPlenty(busy *workload) bool {
+	workers, _ := m.workers()
+	return (workers-busy.expected)*spareOneIn < workers
+}
+
 // plan says how a run would be computed if it were admitted now.
 func (m *Machine) plan(r *journal.Run, priority dispatch.Priority, busy *workload) Computation {
 	c, staff := Computation{Run: *r, Priority: priority, part: 1}, m.staff
 	if staff.Threads == 0 {
 		return c
 	}
-	workers, _ := m.workers()
 	threads := int(min(max(r.Resolvers/resolversPerThread, 1), mostThreads))
 	perWorker, fit := staff.Threads/max(staff.Workers, 1), staff.Memory/(bytesPerRun+r.Resolvers*bytesPerResolver)
 	fitsOne := staff.Workers > 0 && fit >= int64(staff.Workers)
-	needsNoMore := r.Resolvers <= int64(perWorker)*resolversPerThread || (workers-busy.expected)*spareOneIn < workers
+	needsNoMore := r.Resolvers <= int64(perWorker)*resolversPerThread || m.hasPlenty(busy)
 	c.Whole = priority == dispatch.Background && !r.KeepsRecords() && fitsOne && needsNoMore
 	if c.Whole {
 		fit -= fit % int64(staff.Workers)

@@ -56,7 +56,7 @@ func (w *world) sweep(runs int) (whole, spread []int) {
 	w.wait(2)
 	for i := range runs {
 		w.must(journal.Command{Run: fmt.Sprint("run-", i), Register: &journal.Register{
-			Outline: outline("plan"), Target: 1, Background: true, Sweep: "sweep",
+			Outline: outline(fmt.Sprint("plan-", i%w.distinct)), Target: 1, Background: true, Sweep: "sweep",
 			Variant: journal.Variant{Variants: 1, Seeds: runs},
 		}})
 	}
@@ -136,5 +136,18 @@ func TestBackgroundRunsShareTheThreadsOfTheirOperator(t *testing.T) {
 		if got := n.Width(run); got != want {
 			t.Errorf("%s has %d threads, want %d", run, got, want)
 		}
+	}
+}
+
+func TestVariantsThatShareMostPhasesWaitForTheFirstOnlyIfWorkersAreScarce(t *testing.T) {
+	for workers, first := range map[int]int{10: 3, 100: 23} {
+		w := newWorld(t, 1)
+		w.distinct = 3
+		w.nodes[0].employ(workers, 8, 24)
+		w.sweep(23)
+		if got := len(w.nodes[0].computing); got != first {
+			t.Errorf("%d workers begin with %d runs, want %d", workers, got, first)
+		}
+		w.finish("run-22", 2*w.takes, 1)
 	}
 }
