@@ -33,9 +33,9 @@ func call[T any](c *client, serve func(r *replicaNode, answer func(T, error)), d
 		}
 		done(value, err)
 	}
-	c.after(callTimeout, func() { finish(*new(T), fault.Unavailablef("%s did not answer", r.name)) })
-	answer := func(value T, err error) { r.post(c.process, func() { finish(value, err) }) }
-	c.post(r.process, func() { r.use(func() { serve(r, answer) }) })
+	c.after(callTimeout+4*c.roundTrip, func() { finish(*new(T), fault.Unavailablef("%s did not answer", r.name)) })
+	answer := func(value T, err error) { r.post(c.process, 0, func() { finish(value, err) }) }
+	c.post(r.process, 0, func() { r.use(func() { serve(r, answer) }) })
 }
 
 func (c *client) write(command journal.Command, done func(journal.Run, error)) {

@@ -17,7 +17,7 @@ func (c *cluster) scheduleFault() {
 			pick(c.world, []func(){
 				c.crashOne, c.crashOne, c.pauseOne, c.pauseOne, c.partition, c.isolate, c.isolate, c.changeWeather,
 				c.rollBackOne, c.rollBackOne, c.ambush, c.ambush, c.powerLoss, c.cutPowerInWrite,
-				c.fillDisks, c.slowWorker, c.loseWorkers,
+				c.fillDisks, c.slowDisks, c.slowDisks, c.slowWorker, c.loseWorkers,
 			})()
 			c.schedule(c.upTo(gap), next)
 		}
@@ -194,6 +194,20 @@ func (c *cluster) cutPowerInWrite() {
 	r.doomed = true
 	c.schedule(time.Second, func() { r.doomed = false })
 	c.lasting(2 * time.Second)
+}
+
+// slowDisks widens the gap between what replicas have said and what they have saved, and may cut the power in it.
+func (c *cluster) slowDisks() {
+	all, length := c.chance(30), c.upTo(longestFault)
+	for _, r := range c.replicas {
+		if all || c.chance(40) {
+			r.slowUntil, r.slowWrite = c.now+length, c.span(2*time.Second)
+			r.hairTrigger = c.chance(50)
+			c.schedule(length, func() { r.hairTrigger = false })
+			c.note("slow disk", "%s takes %s for %s", r.name, r.slowWrite, length)
+		}
+	}
+	c.lasting(length + 3*time.Second)
 }
 
 func (c *cluster) fillDisks() {

@@ -22,12 +22,12 @@ func (w *world) latency() time.Duration { return 100*time.Microsecond + w.upTo(2
 func (p *process) reaches(to *process) bool { return p.now >= p.cutUntil[to] }
 
 // post sends a message without any guarantee. It goes to whichever life of the addressee it finds.
-func (p *process) post(to *process, deliver func()) {
+func (p *process) post(to *process, way time.Duration, deliver func()) {
 	if !p.reaches(to) || p.chance(p.weather.loss) {
 		return
 	}
 	for again := true; again; again = p.chance(p.weather.duplication) {
-		delay := p.latency()
+		delay := way + p.latency()
 		if p.chance(p.weather.delay) {
 			delay += p.span(longestDelay)
 		}

@@ -46,7 +46,7 @@ func (o *operator) look() {
 func (o *operator) decide(runs []journal.Run) {
 	for _, run := range runs {
 		if c := pick(o.world, o.cluster.coordinators); run.Pending() && o.chance(50) {
-			o.post(c.process, func() {
+			o.post(c.process, 0, func() {
 				c.lead.Await(run.Name)
 				c.act()
 			})

@@ -24,7 +24,9 @@ type replicaNode struct {
 	disk   *disk.Memory
 	images []*disk.Memory // earlier states of the disk, the empty one first
 	bad    bool           // the disk has gone back, and the replica has not caught up since
-	doomed bool           // the power will fail during the next write
+	// hairTrigger makes the power fail just after it has sent something while a write is unsaved.
+	hairTrigger bool
+	doomed      bool // the power will fail during the next write
 
 	folder folder
 	// pasts holds an image of the machine for each roster that it has had.
@@ -32,6 +34,9 @@ type replicaNode struct {
 
 	// Until then its disk is full, it can send no large message, or it gets none.
 	fullUntil, narrowUntil, starvedUntil time.Duration
+	// Until slowUntil, each write takes up to slowWrite.
+	slowUntil, slowWrite time.Duration
+	unsaved              bool // a write has begun, and has not reached the disk
 
 	core     *replica.Core
 	machine  *machine
@@ -61,20 +66,26 @@ func (r *replicaNode) open() {
 	r.watchers = nil
 	r.flushing = false
 	r.doomed = false
+	if r.unsaved {
+		r.counts["unsynced write lost"]++
+	}
+	r.unsaved = false
 	listen := 0
 	if r.cluster.slips {
 		listen = replica.ListenTicks
 	}
 	var err error
 	r.core, err = replica.NewCore(replica.CoreConfig{
-		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.founders},
-		Disk:     watchedDisk{r.disk, r},
-		Machine:  r.machine,
-		Random:   rand.New(rand.NewPCG(r.random.Uint64(), 0)),
-		Listen:   listen,
-		Founded:  r.folder.founded,
-		Send:     r.send,
-		Seated:   r.cluster.seated,
+		Identity:  replica.Identity{Cluster: "simulated", Name: r.name, Members: r.founders},
+		Disk:      watchedDisk{r.disk, r},
+		Machine:   r.machine,
+		Random:    rand.New(rand.NewPCG(r.random.Uint64(), 0)),
+		Listen:    listen,
+		Founded:   r.folder.founded,
+		Send:      r.send,
+		Seated:    r.cluster.seated,
+		Aside:     r.aside,
+		RoundTrip: func(string) time.Duration { return r.roundTrip },
 
 		KnownRoster: r.folder.roster.Version, Listed: r.folder.roster.Names(replica.Voter, replica.Learner),
 		// Small values, so that checkpoints are often taken and travel in several pages.
@@ -88,6 +99,21 @@ func (r *replicaNode) open() {
 	r.every(replica.TickInterval, func() { r.use(r.core.Tick) })
 }
 
+// aside lets time pass before a write reaches the disk, and again before the core hears of it.
+// A crash may come in either gap.
+func (r *replicaNode) aside(work func() (then func())) {
+	longest := time.Millisecond
+	if r.now < r.slowUntil {
+		longest = r.slowWrite
+	}
+	r.unsaved = true
+	r.after(r.upTo(longest), func() {
+		r.unsaved = false
+		then := work()
+		r.after(r.upTo(longest/4), func() { r.use(then) })
+	})
+}
+
 // fail crashes the replica for a cause that the schedule brought about. Any other is a violation.
 func (r *replicaNode) fail(err error) {
 	if !errors.Is(err, errPowerCut) && !errors.Is(err, disk.ErrFull) {
@@ -99,6 +125,10 @@ func (r *replicaNode) fail(err error) {
 
 func (r *replicaNode) send(m replica.Message) {
 	r.bootID = m.FromBoot
+	if r.hairTrigger && r.unsaved && m.Raft != nil && r.chance(20) {
+		r.hairTrigger = false
+		r.after(0, func() { r.fail(errPowerCut) })
+	}
 	to := r.cluster.named(m.To)
 	if to.replaced != nil && to.replaced.up && to.replaced.bootID == m.ToBoot { // It was heeded last.
 		to = to.replaced
@@ -106,7 +136,7 @@ func (r *replicaNode) send(m replica.Message) {
 	if !r.carries(m, to) {
 		return
 	}
-	r.post(to.process, func() {
+	r.post(to.process, r.roundTrip/2, func() {
 		to.use(func() {
 			if err := to.core.Receive(m); err != nil {
 				r.violate("%s refused a message: %v", to.name, err)

@@ -88,7 +88,7 @@ var processBugs = []struct {
 		from: "c.changing != changing{state.GetTerm(), c.store.roster.Version}", to: "true", caughtAs: "both removals",
 		also: &bug{ // Raft has the same rule, and by itself would only make the second change wait for its repeat.
 			file: "journal/replica/core.go",
-			from: "StepDownOnRemoval: true,", to: "StepDownOnRemoval: true, DisableConfChangeValidation: true,",
+			from: "AsyncStorageWrites: true,", to: "AsyncStorageWrites: true, DisableConfChangeValidation: true,",
 		},
 	}},
 

@@ -37,27 +37,48 @@ const lostOrForked = "promise 1|stale read|panic"
 var bugs = []bug{
 	{
 		name: "acknowledge before a majority", file: "journal/replica/core.go",
-		from: "	for _, e := range ready.CommittedEntries {",
-		to: `	if early && !c.alone() {
-		for _, e := range ready.Entries {
-			if p, _ := decodeEntry(e.GetData()); p.kind == commandEntry && p.boot == c.boot {
-				c.finishProposal(p.serial, nil)
-			}
-		}
-	}
-	for _, e := range ready.CommittedEntries {`,
+		from: "			c.lineUp(m, ready.MustSync)",
+		to: `			c.lineUp(m, ready.MustSync)
+			for _, e := range ready.Entries {
+				if p, _ := decodeEntry(e.GetData()); p.kind == commandEntry && p.boot == c.boot && !c.alone() {
+					c.finishProposal(p.serial, nil)
+				}
+			}`,
 		caughtAs: "promise 1: .* acknowledged",
 	},
 	{
-		name: "commit on the leader's disk alone", file: "journal/replica/core.go",
-		from: "	c.raft.Advance(ready)",
-		to: `	c.raft.Advance(ready)
-	for _, p := range c.peers {
-		if early && c.caughtUp && p.withheld.acked > 0 && len(ready.Entries) > 0 {
-			c.count(p, c.store.lastIndex())
-		}
-	}`,
+		name: "commit on the leader's disk alone", file: "journal/replica/startup.go",
+		from:     "index := max(min(p.withheld.acked, c.harmless()), p.withheld.trusted);",
+		to:       "index := max(p.withheld.acked, c.store.lastIndex()*min(p.withheld.trusted, 1));",
 		caughtAs: "promise 1: a command took effect when only",
+	},
+	{
+		name: "acknowledge entries that are not saved yet", file: "journal/replica/core.go",
+		from: " || kind == raftpb.MsgAppResp {", to: " {",
+		caughtAs: "promise 1: a command took effect when only",
+	},
+	{
+		name: "count the leader's own entries before they are saved", file: "journal/replica/saving.go",
+		from: "case response.GetType() == raftpb.MsgPreVoteResp:", to: "case response.GetFrom() == c.id:",
+		caughtAs: "promise 1: a command took effect when only",
+	},
+	{
+		name: "forget what changed during a checkpoint", file: "journal/replica/disk/section.go",
+		from: "return ok && bytes.Equal(value, now) && (value == nil) == (now == nil)",
+		to:   "return ok || bytes.Equal(value, now) || true", caughtAs: "promise|stopped",
+	},
+	{
+		name: "go by an answer to an earlier poll", file: "journal/replica/poll.go",
+		from: " && said.poll.answers >= r.serial", to: "",
+		schedules: "TestDistantReplicas", caughtAs: "stale read",
+	},
+	{
+		name: "let a rolled-back replica answer a poll", file: "journal/replica/poll.go",
+		from: " || p.recovering", to: "", script: "PollOfADeposedLeader", caughtAs: "among ABC",
+	},
+	{
+		name: "count a later term's answer to a poll", file: "journal/replica/poll.go",
+		from: " || last.term > r.leader.term", to: "", script: "PollOfADeposedLeader", caughtAs: "among ABD",
 	},
 	{
 		name: "count a repeated result", file: "cluster/dispatch/round.go",

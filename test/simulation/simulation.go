@@ -28,6 +28,8 @@ const (
 	stormTime = 20 * time.Second
 	// settleTime is how long the cluster has, after the last fault has ended, to finish every run.
 	settleTime = 30 * time.Second
+	// settleTrips are added between distant replicas, since an operator takes the steps of all runs one by one.
+	settleTrips = 200
 )
 
 // Changing is set in the seeds of the schedules in which replicas join and leave.
@@ -38,6 +40,9 @@ const Slips = 1 << 33
 
 // Siege is set in those in which faults on a minority outlast the storm, and the others must save writes meanwhile.
 const Siege = 1 << 34
+
+// Distant is set in those in which the replicas are 80, 200 or 600 ms apart.
+const Distant = 1 << 35
 
 // Outcome describes one schedule.
 type Outcome struct {
@@ -63,6 +68,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		outcome.Counts = w.counts
 	}()
 
+	if seed&Distant != 0 {
+		w.roundTrip = time.Duration(pick(w, []int{80, 200, 600})) * time.Millisecond
+	}
 	c := newCluster(w, seed&Slips != 0)
 	if seed&Changing != 0 {
 		c.changeMembers()
@@ -84,8 +92,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.note("calm", "the faults are over")
 	healed := w.now
 	c.finishing = true
-	if !w.runUntil(healed+settleTime, func() bool { return c.unfinished() == "" }) {
-		w.violate("no progress: %s after the last fault, %s", settleTime, c.unfinished())
+	patience := settleTime + settleTrips*w.roundTrip
+	if !w.runUntil(healed+patience, func() bool { return c.unfinished() == "" }) {
+		w.violate("no progress: %s after the last fault, %s", patience, c.unfinished())
 	}
 	c.audit.compareLedgers(c.members())
 	c.audit.compareBlobs(c.members())

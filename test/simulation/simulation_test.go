@@ -46,6 +46,11 @@ func TestSieges(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Siege|simulation.Changing, "beset", "headway")
 }
 
+func TestDistantReplicas(t *testing.T) {
+	testsize.Long(t)
+	playSchedules(t, *firstSeed|simulation.Distant)
+}
+
 // In each of these schedules, every voter once restarted during the promotion of a learner whose log was the longest.
 func TestALearnerWithTheLongestLogHoldsUpNoElection(t *testing.T) {
 	for _, seed := range []uint64{496, 870257} {
@@ -112,6 +117,7 @@ func checkCoverage(t *testing.T, counts map[string]int, also []string) {
 		"range given back", "result reused",
 		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
 		"correction", "signals", "update", "seed", "forecast", "real gate", "chunk dropped",
+		"slow disk", "unsynced write lost",
 	}, also...) {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)

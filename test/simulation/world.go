@@ -22,6 +22,7 @@ type world struct {
 	scheduled int
 	processes []*process
 	weather   weather
+	roundTrip time.Duration // between replicas
 
 	trace     io.Writer
 	digest    *xxh3.Hasher

@@ -59,7 +59,7 @@ func (o *operator) holdUp(w *write) {
 		arrives := ends && late.command.Run == w.command.Run || o.chance(10)
 		if arrives {
 			r := pick(o.world, o.cluster.replicas)
-			o.post(r.process, func() { r.use(func() { r.attempt(late, func(journal.Run, error) {}) }) })
+			o.post(r.process, 0, func() { r.use(func() { r.attempt(late, func(journal.Run, error) {}) }) })
 		}
 		return arrives
 	})

@@ -52,7 +52,7 @@ func (n *Node) streamBackup(ctx context.Context, w io.Writer) error {
 	if err := n.checkBlobs(ctx); err != nil {
 		return err
 	}
-	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { done(c.moment(ctx)) })
+	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { c.whenIdle(func() { done(c.moment(ctx)) }) })
 	if taken == nil { // It got no turn.
 		return err
 	}
@@ -140,7 +140,7 @@ type moment struct {
 	first      []disk.Record // the position, and the log as far as it was applied
 }
 
-// moment puts the next checkpoint off while ctx lasts.
+// moment puts the next checkpoint off while ctx lasts. The disk must be idle.
 func (c *Core) moment(ctx context.Context) (moment, error) {
 	s := c.store
 	s.backups = append(s.backups, ctx)

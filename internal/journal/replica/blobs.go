@@ -86,10 +86,15 @@ func (b *blobs) unsaved() (records []disk.Record) {
 	return records
 }
 
-func (b *blobs) saved() {
+// saved follows the writing of what unsaved gave. A blob may have come or gone since.
+func (b *blobs) saved(records []disk.Record) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	clear(b.fresh)
+	for _, r := range records {
+		if hash := hashIn(r.Key); (b.fresh[hash] == nil) == (r.Value == nil) {
+			delete(b.fresh, hash)
+		}
+	}
 }
 
 // replaced follows the installation of a checkpoint, which has brought its own blobs.

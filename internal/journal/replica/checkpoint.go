@@ -57,11 +57,21 @@ type download struct {
 	offer   *raftpb.Message
 	next    string
 	dropped []disk.Record // deletions of blobs
+	writing bool          // it waits for the disk
 }
 
 func offered(m *raftpb.Message) uint64 { return m.GetSnapshot().GetMetadata().GetIndex() }
 
+// wantCheckpoint follows whatever may have made one due.
+func (c *Core) wantCheckpoint() {
+	if !c.saving.checkpointWanted {
+		c.saving.checkpointWanted = true
+		c.whenIdle(c.checkpointIfDue)
+	}
+}
+
 func (c *Core) checkpointIfDue() {
+	c.saving.checkpointWanted = false
 	if c.download != nil {
 		return // A checkpoint could delete blobs that the download has declined or brought.
 	}
@@ -77,14 +87,40 @@ func (c *Core) checkpointIfDue() {
 		due = c.store.appliedBytes+entries*entryOverhead >= max(c.cfg.MostLogBytes, transferStretch*checkpointBytes)
 	}
 	due = due || c.store.roster.Version > c.store.savedRoster.Version // A newcomer takes only one that lists it.
-	if !due || !c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) {
+	if due {
+		c.checkpoint()
+	}
+}
+
+func (c *Core) checkpoint() {
+	change, err := c.store.checkpointing(c.cfg.Machine, point{c.applied, c.appliedTerm})
+	c.stopOn(err)
+	if err != nil {
 		return
 	}
-	c.clearSpare() // A download may have been given up.
-	if c.store.freed && c.failure == nil {
-		c.store.freed = false
-		c.stopOn(c.cfg.Disk.Shrink())
-	}
+	freed := c.store.freed
+	c.store.freed, c.saving.checkpointing = false, true
+	c.write(change.batch, func(ok bool) {
+		c.saving.checkpointing = false
+		if !ok {
+			c.store.freed = c.store.freed || freed
+			return
+		}
+		c.stopOn(change.done())
+		c.tidy(nil, freed) // A download may have been given up.
+	})
+}
+
+// tidy empties the spare place of an idle disk, along with other deletions, and may then give the space back.
+func (c *Core) tidy(deletions []disk.Record, shrink bool) {
+	c.write(append(c.spare(), deletions...), func(bool) {
+		if shrink && c.failure == nil {
+			c.aside(func() func() {
+				err := c.cfg.Disk.Shrink()
+				return func() { c.stopOn(err) }
+			})
+		}
+	})
 }
 
 // isLastChance reports whether the log will soon be too long for its checkpoint to fit on the disk.
@@ -107,15 +143,15 @@ func (c *Core) notePulled(p *peer, index uint64) {
 	}
 }
 
-// clearSpare empties the place of the state that is not in use, and reports whether it could.
-func (c *Core) clearSpare() bool {
+// spare returns the deletions that empty the place of the state that is not in use.
+func (c *Core) spare() []disk.Record {
 	keys, err := c.cfg.Disk.Keys(placeOfState(c.store.otherFormat()))
 	c.stopOn(err)
 	batch := make([]disk.Record, len(keys))
 	for i, key := range keys {
 		batch[i].Key = key
 	}
-	return err == nil && (len(batch) == 0 || c.wrote(c.cfg.Disk.Write(batch)))
+	return batch
 }
 
 // tickTransfers withdraws the offers that nobody is pulling. Raft makes a new one if it is still needed,
@@ -127,7 +163,7 @@ func (c *Core) tickTransfers() {
 			c.noteHeadway(p)
 		case p.snapshotDue == 0:
 		case c.awaitsPage(p):
-			p.snapshotDue, p.standing.pullsUntil = c.ticks+offerTicks, c.ticks+p.standing.rest
+			p.snapshotDue, p.standing.pullsUntil = c.ticks+c.pullTicks(p), c.ticks+p.standing.rest
 		case c.ticks >= p.snapshotDue:
 			p.snapshotDue = 0
 			c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
@@ -137,6 +173,9 @@ func (c *Core) tickTransfers() {
 		c.download = nil
 	}
 }
+
+// pullTicks is how long p may take to ask for the next page.
+func (c *Core) pullTicks(p *peer) int { return offerTicks + 2*(c.tripTicks()+p.writeTicks) }
 
 // awaitsPage reports whether p is alive, and cannot ask for more because its link is still carrying a page.
 func (c *Core) awaitsPage(p *peer) bool {
@@ -149,14 +188,33 @@ func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {
 		return
 	}
 	if d := c.download; d == nil || d.source != p || offered(d.offer) != offered(m) {
-		c.download = nil
-		if !c.clearSpare() {
-			return
-		}
-		c.download = &download{id: c.cfg.Random.Uint64() | 1, source: p, next: statePrefix}
+		d = &download{id: c.cfg.Random.Uint64() | 1, source: p, next: statePrefix, offer: m}
+		c.download = d
+		c.writeFor(d, c.spare, c.fetch)
+		return
 	}
 	c.download.offer = m
-	c.fetch()
+	if !c.download.writing {
+		c.fetch()
+	}
+}
+
+// writeFor makes a write for a download and then goes on, unless that has been given up.
+func (c *Core) writeFor(d *download, batch func() []disk.Record, then func()) {
+	d.writing = true
+	c.whenIdle(func() {
+		if c.download != d {
+			return
+		}
+		c.write(batch(), func(ok bool) {
+			d.writing = false
+			if c.download == d && ok {
+				then()
+			} else if c.download == d && d.next == statePrefix { // The spare place may not be empty.
+				c.download = nil
+			}
+		})
+	})
 }
 
 func (c *Core) fetch() {
@@ -170,7 +228,8 @@ func (c *Core) fetch() {
 }
 
 func (c *Core) receiveFetch(p *peer, f *Fetch) {
-	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix || p.verifying {
+	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix || p.verifying ||
+		c.saving.checkpointing || c.saving.installing() { // The disk may already show the next one.
 		return
 	}
 	if f.From != p.standing.fetched {
@@ -199,9 +258,9 @@ func (c *Core) sendPage(p *peer, f *Fetch, page *Page, err error) {
 		return
 	}
 	if p.snapshotDue != 0 {
-		p.snapshotDue = c.ticks + offerTicks
+		p.snapshotDue = c.ticks + c.pullTicks(p)
 	}
-	p.standing.rest = offerTicks
+	p.standing.rest = c.pullTicks(p)
 	if page.Next == "" {
 		p.standing.rest = installTicks
 	}
@@ -279,65 +338,71 @@ func (p *Page) received() []disk.Record {
 
 func (c *Core) receivePage(p *peer, page *Page) {
 	d := c.download
-	if d == nil || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next ||
+	if d == nil || d.writing || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next ||
 		page.Download != d.id && page.Download != 0 {
 		return
 	}
-	var batch []disk.Record
+	c.writeFor(d, func() []disk.Record { return c.store.placed(page) }, func() {
+		for _, key := range page.Dropped {
+			if len(key) == len(blobKey([32]byte{})) {
+				d.dropped = append(d.dropped, disk.Record{Key: key})
+			}
+		}
+		d.next = page.Next
+		if d.next != "" {
+			c.fetch()
+			return
+		}
+		d.writing = true
+		c.step(d.offer)
+		c.collect()
+		if !c.saving.installing() { // Raft no longer wants it.
+			c.download = nil
+		}
+	})
+}
+
+// placed returns the records of a page, with the state in its spare place.
+func (s *store) placed(page *Page) (batch []disk.Record) {
 	for _, r := range page.received() {
 		if strings.HasPrefix(r.Key, statePrefix) {
-			r.Key = moved(r.Key, statePrefix, placeOfState(c.store.otherFormat()))
+			r.Key = moved(r.Key, statePrefix, placeOfState(s.otherFormat()))
 			batch = append(batch, r)
 		} else if strings.HasPrefix(r.Key, blobPrefix) {
 			batch = append(batch, r)
 		}
 	}
-	if len(batch) > 0 && !c.wrote(c.cfg.Disk.Write(batch)) {
-		return
-	}
-	for _, key := range page.Dropped {
-		if len(key) == len(blobKey([32]byte{})) {
-			d.dropped = append(d.dropped, disk.Record{Key: key})
-		}
-	}
-	d.next = page.Next
-	if d.next != "" {
-		c.fetch()
-		return
-	}
-	c.step(d.offer)
-	c.stopOn(c.Flush()) // If Raft still wants the checkpoint, this installs it.
-	c.download = nil
+	return batch
 }
 
-// install makes the finished download this replica's state, and reports whether the disk took it.
-func (c *Core) install(ready raft.Ready) bool {
-	meta := ready.Snapshot.GetMetadata()
-	at := point{meta.GetIndex(), meta.GetTerm()}
-	atOnce := c.download.dropped
+// installation makes a finished download this replica's state.
+func (c *Core) installation(hard *raftpb.HardState, d *download) update {
+	at := point{offered(d.offer), d.offer.GetSnapshot().GetMetadata().GetTerm()}
+	atOnce := d.dropped
 	if c.mends() {
 		atOnce = nil // Only the new state can tell whether the source has lost one of them.
 	}
-	if !c.wrote(c.store.install(ready.HardState, at, atOnce)) {
-		return false
-	}
-	c.applied, c.appliedTerm = at.Index, at.Term
-	c.seatPeers()
-	c.doubtBlobs()
-	c.stopOn(c.store.restore(c.cfg.Machine))
-	if c.failure == nil && c.mends() {
-		c.dropUnneeded(c.download.dropped)
-	}
-	if c.failure == nil && c.clearSpare() {
-		c.stopOn(c.cfg.Disk.Shrink())
-	}
-	c.cfg.Log.Info("installed a checkpoint", "from", c.download.source.name, "applied", at.Index)
-	c.failProposals(func(p *proposal) error {
-		if p.sent.term == 0 {
-			return nil
+	change := c.store.installing(hard, at, atOnce)
+	return update{change.batch, func() error {
+		c.download = nil
+		c.applied, c.appliedTerm = at.Index, at.Term
+		if err := change.done(); err != nil {
+			return err
 		}
-		// The checkpoint may include it, and its result is gone.
-		return fault.Unavailablef("journal replica %s fell behind the others", c.cfg.Identity.Name)
-	})
-	return c.failure == nil
+		c.seatPeers()
+		c.doubtBlobs()
+		if err := c.store.restore(c.cfg.Machine); err != nil {
+			return err
+		}
+		c.tidy(c.dropUnneeded(d.dropped), true)
+		c.cfg.Log.Info("installed a checkpoint", "from", d.source.name, "applied", at.Index)
+		c.failProposals(func(p *proposal) error {
+			if p.sent.term == 0 {
+				return nil
+			}
+			// The checkpoint may include it, and its result is gone.
+			return fault.Unavailablef("journal replica %s fell behind the others", c.cfg.Identity.Name)
+		})
+		return nil
+	}}
 }

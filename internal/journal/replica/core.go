@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -45,7 +44,9 @@ type CoreConfig struct {
 	// It is optional.
 	SendingPage func(to string) bool
 	Log         *slog.Logger // optional
-	// Aside runs slow work that only reads, and then what that returns as it would a method of the Core.
+	// RoundTrip returns the least time that a recent message to a replica and its receipt took. It is optional.
+	RoundTrip func(to string) time.Duration
+	// Aside runs slow work, such as a write, and then what that returns as it would a method of the Core.
 	// Without it, both run at once.
 	Aside func(work func() (then func()))
 	// Now dates the arrival of blobs, on which nothing in the Core depends. It is optional.
@@ -62,11 +63,12 @@ type CoreConfig struct {
 // Core is one replica's logic. It is not safe for concurrent use.
 // Call Flush after any number of calls to the other methods.
 type Core struct {
-	cfg   CoreConfig
-	group string
-	id    uint64 // Raft's name for this replica
-	store *store
-	raft  *raft.RawNode
+	cfg    CoreConfig
+	group  string
+	id     uint64 // Raft's name for this replica
+	store  *store
+	raft   *raft.RawNode
+	saving saving
 
 	boot      uint64
 	caughtUp  bool
@@ -104,14 +106,18 @@ type peer struct {
 	format, heard int     // as of its last message, and the tick of that
 	recovering    bool    // likewise
 	full          bool    // likewise
+	writeTicks    int     // likewise
 	log           lineage // likewise
 
 	marked uint64 // the latest index at which a process of this name has caught up
 	twin   uint64 // the last boot that was ignored for that one's sake
 
+	yieldedIn uint64 // the last term for which this replica let that one stand first
+
 	withheld withheld
 	standing standing
 	admitted admitted
+	polled   polled
 	// snapshotDue is the tick by which the peer must ask for more of a checkpoint. It is 0 if none is on offer.
 	snapshotDue int
 	verifying   bool // the last page of its download waits for a check of the disk
@@ -165,26 +171,36 @@ func (c *Core) aside(work func() (then func())) {
 // inflightPages is how much a leader sends to a peer before it waits.
 const inflightPages = 4
 
-// restartRaft forgets everything that Raft has not saved, as a crash would. It leaves a follower.
+// restartRaft forgets everything that Raft has not yet asked to have saved, as a crash would. It leaves a follower.
 func (c *Core) restartRaft() {
+	s := &c.saving
+	s.restarting = s.pending()
+	if !s.restarting {
+		c.store.noteAnew(c.applied)
+	}
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                c.id,
-		Storage:           c.store,
-		Applied:           c.applied,
-		HeartbeatTick:     1,
-		ElectionTick:      quorumCheckTicks,
-		PreVote:           true,
-		CheckQuorum:       true,
-		StepDownOnRemoval: true,
-		MaxSizePerMsg:     uint64(c.cfg.PageBytes),
-		MaxInflightMsgs:   256,
-		MaxInflightBytes:  inflightPages * uint64(c.cfg.PageBytes),
-		Logger:            &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		ID:                 c.id,
+		Storage:            c.store,
+		Applied:            c.applied,
+		HeartbeatTick:      1,
+		ElectionTick:       quorumCheckTicks,
+		PreVote:            true,
+		CheckQuorum:        true,
+		StepDownOnRemoval:  true,
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      uint64(c.cfg.PageBytes),
+		MaxInflightMsgs:    256,
+		MaxInflightBytes:   inflightPages * uint64(c.cfg.PageBytes),
+		Logger:             &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	c.stopOn(err)
 	for _, p := range c.met {
 		p.withheld, p.snapshotDue = withheld{}, 0
+	}
+	if s.standAgain && !s.restarting {
+		s.standAgain = false
+		c.campaign()
 	}
 }
 
@@ -210,6 +226,8 @@ func (c *Core) Status() Status {
 	}
 	if c.diskFull || c.cramped {
 		s.DiskError = disk.ErrFull.Error()
+	} else if c.writingTicks() == stuckTicks {
+		s.DiskError = silentDisk(time.Duration(c.ticks-c.saving.began) * TickInterval)
 	}
 	return s
 }
@@ -260,11 +278,12 @@ func (c *Core) Receive(m Message) error {
 	}
 	p.format, p.heard = m.Format, c.ticks
 	p.log, p.marked = theirs, max(p.marked, said.marked)
-	p.full = said.full != 0
+	p.full, p.writeTicks = said.full != 0, int(min(said.writeTicks, uint64(stuckTicks)))
 	c.learnCommit(theirs.rosters.at)
 	if !c.admit(p, m) {
 		return nil
 	}
+	c.hearPoll(p, said)
 	switch {
 	case m.Raft != nil:
 		return c.receiveRaft(p, m)
@@ -306,7 +325,10 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 	if isFromLeader(m) && !c.follows(p, m, envelope.tag().history) {
 		return nil
 	}
-	c.noteLeadership(m)
+	c.noteLeadership(p, m)
+	if c.saving.installing() && m.GetType() != raftpb.MsgHeartbeat {
+		return nil // The rosters and markers of Raft's log are not known yet.
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		c.step(m)
@@ -322,15 +344,22 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 }
 
 // step hands Raft a message. Raft's only errors are for messages that it drops, as the network may.
-func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
+func (c *Core) step(m *raftpb.Message) {
+	if !c.saving.restarting {
+		_ = c.raft.Step(m)
+	}
+}
 
-func (c *Core) send(to *peer, m Message) {
+func (c *Core) send(to *peer, m Message) { c.cfg.Send(c.addressed(to, m)) }
+
+func (c *Core) addressed(to *peer, m Message) Message {
 	m.Group = c.group
 	m.From = c.cfg.Identity.Name
 	m.To = to.name
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
-	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster}
+	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
+	own.poll = c.pollWordFor(to)
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}
@@ -338,111 +367,89 @@ func (c *Core) send(to *peer, m Message) {
 	m.FromBoot = c.boot
 	m.ToBoot = to.boot
 	m.Recovering = !c.caughtUp
-	c.cfg.Send(m)
+	return m
 }
 
-// Flush saves, sends and applies all that is ready. After an error the Core is of no more use.
+// Flush sends and applies all that is ready, and begins to save the rest. After an error the Core is of no more use.
 func (c *Core) Flush() error {
 	c.stopOn(c.store.state.Err())
-	for c.failure == nil {
-		c.submitRequests()
-		if !c.raft.HasReady() {
-			break
-		}
-		c.handle(c.raft.Ready())
+	for more := true; more && c.failure == nil; {
+		c.collect()
+		more = c.failure == nil && c.advanceDisk()
 	}
 	return c.failure
 }
 
+// collect takes all that Raft has ready.
+func (c *Core) collect() {
+	for c.failure == nil && !c.saving.restarting {
+		c.submitRequests()
+		if !c.raft.HasReady() {
+			c.confirmReads(nil)
+			return
+		}
+		c.handle(c.raft.Ready())
+	}
+}
+
 func (c *Core) handle(ready raft.Ready) {
-	// A leader's term is on its disk already, so its followers can write while it does.
-	early := c.raft.BasicStatus().RaftState == raft.StateLeader
-	if early && !c.found() {
-		c.restartRaft()
+	if c.raft.BasicStatus().RaftState == raft.StateLeader {
+		c.found()
+	}
+	for _, m := range ready.Messages {
+		switch m.GetTo() {
+		case raft.LocalAppendThread:
+			c.lineUp(m, ready.MustSync)
+		case raft.LocalApplyThread:
+			c.applyAll(m)
+		default:
+			c.sendRaft(m)
+		}
+	}
+	if c.failure == nil {
+		c.confirmReads(ready.ReadStates)
+		c.wantCheckpoint()
+	}
+}
+
+// sendRaft applies point 19. A message that waits says what was true of both ends when Raft made it.
+func (c *Core) sendRaft(m *raftpb.Message) {
+	to, kind := c.peer(m.GetTo()), m.GetType()
+	if kind == raftpb.MsgSnap {
+		to.snapshotDue = c.ticks + c.pullTicks(to)
+	}
+	if c.tooNewFor(to, m) {
 		return
 	}
-	if early {
-		c.sendRaft(ready.Messages, isFromLeader)
+	data, err := proto.Marshal(m)
+	c.stopOn(err)
+	envelope := c.addressed(to, Message{Raft: data, bulk: kind == raftpb.MsgApp})
+	if envelope.bulk && len(m.GetEntries()) > 0 {
+		envelope.entries = cargo{term: m.GetTerm(), after: m.GetIndex(), boot: to.boot}
 	}
-	if !c.save(ready) {
-		c.restartRaft()
-		c.abandonUnsaved()
-		return
+	send := func() {
+		c.cfg.Send(envelope)
+		c.noteElection(m, data)
 	}
-	c.sendRaft(ready.Messages, func(m *raftpb.Message) bool { return !early || !isFromLeader(m) })
-	for _, e := range ready.CommittedEntries {
+	if kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp {
+		c.onceSaved(send)
+	} else {
+		send()
+	}
+}
+
+// applyAll takes a MsgStorageApply. Raft hands out only saved entries, which is point 20.
+func (c *Core) applyAll(m *raftpb.Message) {
+	for _, e := range m.GetEntries() {
+		c.store.noteCommit(e.GetIndex())
 		c.apply(e)
 		if c.failure != nil {
 			return
 		}
 	}
-	c.confirmReads(ready.ReadStates)
-	c.raft.Advance(ready)
-	c.checkpointIfDue()
-}
-
-func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message) bool) {
-	for _, m := range messages {
-		if !wanted(m) {
-			continue
-		}
-		to := c.peer(m.GetTo())
-		switch {
-		case m.GetType() == raftpb.MsgSnap:
-			to.snapshotDue = c.ticks + offerTicks
-		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
-			c.timer.backOff(c.cfg.Random)
-		}
-		if c.tooNewFor(to, m) {
-			continue
-		}
-		data, err := proto.Marshal(m)
-		c.stopOn(err)
-		envelope := Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp}
-		if envelope.bulk && len(m.GetEntries()) > 0 {
-			envelope.entries = cargo{term: m.GetTerm(), after: m.GetIndex(), boot: to.boot}
-		}
-		c.send(to, envelope)
-		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
-			c.ballot = data
-			c.canvassNewcomer(data)
-		}
+	for _, response := range m.GetResponses() {
+		c.step(response)
 	}
-}
-
-// save makes a Ready durable, and reports whether it could.
-func (c *Core) save(ready raft.Ready) bool {
-	if !raft.IsEmptySnap(ready.Snapshot) && !c.install(ready) {
-		return false
-	}
-	if !ready.MustSync {
-		c.store.noteCommit(ready.HardState)
-		return true
-	}
-	return c.wrote(c.store.append(ready.HardState, ready.Entries))
-}
-
-// wrote takes the outcome of a disk write, and reports whether it succeeded.
-func (c *Core) wrote(err error) bool {
-	full := errors.Is(err, disk.ErrFull)
-	switch {
-	case full && !c.diskFull:
-		c.cfg.Log.Error("the journal's disk is full")
-	case err == nil && c.diskFull:
-		c.cfg.Log.Info("the journal's disk has room again")
-	case !full:
-		c.stopOn(err)
-	}
-	c.diskFull = full
-	return err == nil
-}
-
-// noteRoom takes the disk's answer to whether it has room.
-func (c *Core) noteRoom(err error) {
-	if err != nil && !c.cramped {
-		c.cfg.Log.Error("the journal refuses writes", "error", err)
-	}
-	c.cramped = err != nil
 }
 
 func (c *Core) apply(e *raftpb.Entry) {

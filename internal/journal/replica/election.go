@@ -1,13 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Times, in ticks. A leader sends a heartbeat on every tick.
+// Times, in ticks, to which pace.go adds. A leader sends a heartbeat on every tick.
 const (
 	// loyaltyTicks is how long a follower ignores other candidates after it last heard its leader.
 	loyaltyTicks = 10
@@ -31,21 +32,33 @@ type electionTimer struct {
 	due      int
 	patience int // the least wait; it doubles with each election that brings no leader
 	grace    int // added to a candidate's wait, since each voter has to write to a disk that may be slow
+	// yielding is set from when it lets a rival stand first until it is next set.
+	yielding bool
 }
 
 func (t *electionTimer) set(random *rand.Rand, patience int) {
-	t.silence = 0
+	t.silence, t.yielding = 0, false
 	t.patience = patience
 	t.due = patience + random.IntN(patience/2+3)
 }
 
-func (t *electionTimer) hurry(random *rand.Rand)   { t.set(random, 1) }
-func (t *electionTimer) backOff(random *rand.Rand) { t.set(random, min(2*t.patience, electionTicks)) }
+func (t *electionTimer) hurry(random *rand.Rand) { t.set(random, 1) }
 
-// relax follows a sign that there is a leader.
-func (t *electionTimer) relax(random *rand.Rand) {
-	t.set(random, electionTicks)
-	t.grace = 0
+// backOff follows a step in an election.
+func (c *Core) backOff() {
+	c.timer.set(c.cfg.Random, min(2*c.timer.patience, electionTicks))
+	c.timer.due += c.exchangeTicks()
+}
+
+// relax follows a sign that there is a leader. A lost packet holds its heartbeats up for a round trip or two.
+// A replica whose disk is slower than the majority's lets the others stand first.
+func (c *Core) relax() {
+	c.timer.set(c.cfg.Random, electionTicks)
+	c.timer.grace = 0
+	c.timer.due += 2 * c.tripTicks()
+	if c.saving.took > 0 {
+		c.timer.due += min(max(c.saving.took-c.quorumWriteTicks(), 0), electionTicks)
+	}
 }
 
 func (c *Core) tickElection() {
@@ -55,20 +68,21 @@ func (c *Core) tickElection() {
 	role := c.raft.BasicStatus().RaftState
 	if role == raft.StateLeader {
 		c.raft.Tick()
-		c.timer.relax(c.cfg.Random)
+		c.relax()
 		return
 	}
 	c.timer.silence++
-	if c.timer.silence == loyaltyTicks {
+	if c.timer.silence >= loyaltyTicks+2*c.tripTicks() {
 		c.forgetLeader()
 	}
 	switch {
+	case c.saving.pending(): // Nobody would hear of a campaign yet.
 	case role != raft.StateCandidate && c.timer.silence >= c.timer.due:
 		c.campaign()
 	case c.timer.silence >= c.timer.due+c.timer.grace:
 		c.timer.grace = min(2*c.timer.grace+1, mostGraceTicks)
 		c.campaign()
-	case role != raft.StateFollower && c.timer.silence%canvassTicks == 0 && c.ballot != nil:
+	case role != raft.StateFollower && c.timer.silence%canvassTicks == 0 && c.ballot != nil && !c.timer.yielding:
 		for _, p := range c.electorate() {
 			c.send(p, Message{Raft: c.ballot})
 		}
@@ -76,22 +90,56 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) campaign() {
-	c.timer.backOff(c.cfg.Random)
-	if c.mayLead(c.store.lineage()) && c.ticks >= c.headway.abstainUntil && c.enfranchise() {
+	c.backOff()
+	if c.saving.restarting {
+		c.saving.standAgain = true
+	} else if c.mayLead(c.store.lineage()) && c.ticks >= c.headway.abstainUntil && c.enfranchise() {
 		c.stopOn(c.raft.Campaign())
 	}
+}
+
+// noteElection follows the sending of a message, which is encoded as data.
+func (c *Core) noteElection(m *raftpb.Message, data []byte) {
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgVoteResp && !m.GetReject():
+		c.backOff()
+	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
+		c.ballot, c.timer.silence = data, 0
+		c.canvassNewcomer(data)
+	}
+}
+
+// yield lets a rival that asks for pre-votes stand first, if it would get this replica's. Where an exchange takes long,
+// both would otherwise stand before either has heard of the other, and split the votes. Of two equals that are both
+// asking, the lower ID goes on. A rival may be deaf, so it gets one such chance in a term.
+func (c *Core) yield(rival *peer, m *raftpb.Message) {
+	state, last := c.raft.BasicStatus(), c.store.lastIndex()
+	lastTerm, _ := c.store.Term(last) // Memory does not fail.
+	ahead := cmp.Or(cmp.Compare(m.GetLogTerm(), lastTerm), cmp.Compare(m.GetIndex(), last))
+	if state.RaftState == raft.StatePreCandidate && !c.timer.yielding {
+		ahead = cmp.Or(ahead, cmp.Compare(c.id, rival.id))
+	}
+	wait := c.exchangeTicks()
+	if wait == 0 || ahead < 0 || m.GetTerm() <= max(state.GetTerm(), rival.yieldedIn) || state.Lead == c.id {
+		return
+	}
+	rival.yieldedIn, c.timer.yielding = m.GetTerm(), true
+	c.timer.due = max(c.timer.due, c.timer.silence+wait+canvassTicks+c.cfg.Random.IntN(electionTicks/2))
 }
 
 func (c *Core) forgetLeader() { c.stopOn(c.raft.ForgetLeader()) }
 
 // noteLeadership sets the timer by what a message says about its sender.
-func (c *Core) noteLeadership(m *raftpb.Message) {
+func (c *Core) noteLeadership(from *peer, m *raftpb.Message) {
 	state := c.raft.BasicStatus()
 	switch {
 	case isFromLeader(m) && m.GetTerm() >= state.GetTerm():
-		c.timer.relax(c.cfg.Random)
-	case m.GetType() == raftpb.MsgPreVote && m.GetFrom() == state.Lead && m.GetTerm() > state.GetTerm():
-		c.forgetLeader() // It has stepped down.
+		c.relax()
+	case m.GetType() == raftpb.MsgPreVote:
+		if from.id == state.Lead && m.GetTerm() > state.GetTerm() {
+			c.forgetLeader() // It has stepped down.
+		}
+		c.yield(from, m)
 	}
 }
 

@@ -1,51 +1,175 @@
 package replica_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
+	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/journal/replica"
 )
 
-// savesBesideSlowDisks reports whether A leads until ten steps are saved, while each write halts B and C for so many ticks.
-func savesBesideSlowDisks(t *testing.T, halt int) bool {
-	s := newScript(t, "ABC")
-	wakes, now := map[string]int{}, 0
-	s.hold = func(m replica.Message) bool {
-		if now < wakes[m.From] || now < wakes[m.To] {
-			return true
-		}
-		var sent raftpb.Message
-		check(t, proto.Unmarshal(m.Raft, &sent))
-		if m.To != "A" && len(sent.GetEntries()) > 0 {
-			wakes[m.To] = now + halt
-		}
-		return false
+// A timedScript has each write of some replicas, and each message, take a number of ticks.
+type timedScript struct {
+	*script
+	now, way int
+	takes    map[string]int
+	due      map[int][]func()
+	down     map[string]bool
+}
+
+func newTimedScript(t *testing.T, names string) *timedScript {
+	s := &timedScript{takes: map[string]int{}, due: map[int][]func(){}, down: map[string]bool{}}
+	s.script = newScriptWith(t, names, func(cfg *replica.CoreConfig) {
+		name := cfg.Identity.Name
+		cfg.RoundTrip = func(string) time.Duration { return time.Duration(2*s.way) * replica.TickInterval }
+		cfg.Aside = func(work func() func()) { s.after(s.takes[name], name, func() { work()() }) }
+	})
+	return s
+}
+
+func (s *timedScript) after(ticks int, name string, do func()) {
+	if ticks == 0 {
+		do()
+		return
 	}
-	for range 10 {
-		for step := s.propose("A", "step", "ABC"); !step.ok; now++ {
-			if s.actors["A"].Status().Leader != "A" || now == 2000 {
-				return false
-			}
-			s.flying, s.held = s.held, nil
-			for _, name := range s.members {
-				if now >= wakes[name] {
-					s.pass(1, name, "ABC")
-				}
-			}
+	s.due[s.now+ticks] = append(s.due[s.now+ticks], func() {
+		if !s.down[name] {
+			do()
+			check(s.t, s.actors[name].Flush())
+		}
+	})
+}
+
+func (s *timedScript) tick() {
+	s.now++
+	for _, do := range s.due[s.now] {
+		do()
+	}
+	for _, name := range s.members {
+		if !s.down[name] {
+			s.actors[name].Tick()
+			check(s.t, s.actors[name].Flush())
 		}
 	}
-	return true
+	s.carry()
+}
+
+func (s *timedScript) carry() {
+	for len(s.flying) > 0 {
+		m := s.flying[0]
+		s.flying = s.flying[1:]
+		if !s.down[m.To] {
+			s.after(s.way, m.To, func() { check(s.t, s.actors[m.To].Receive(m)) })
+			check(s.t, s.actors[m.To].Flush())
+		}
+	}
+}
+
+// await returns the ticks that a request takes.
+func (s *timedScript) await(name string, request func(c *replica.Core, done func(error))) int {
+	s.t.Helper()
+	began, answered := s.now, false
+	request(s.actors[name].Core, func(err error) {
+		check(s.t, err)
+		answered = true
+	})
+	check(s.t, s.actors[name].Flush())
+	for s.carry(); !answered; {
+		s.tick()
+	}
+	return s.now - began
+}
+
+func (s *timedScript) write(name string) int {
+	s.t.Helper()
+	return s.await(name, func(c *replica.Core, done func(error)) {
+		c.Propose(fmt.Append(nil, s.now), func(_ any, err error) { done(err) })
+	})
 }
 
 func TestALeaderOutlastsItsFollowersSlowDisks(t *testing.T) {
-	if !savesBesideSlowDisks(t, 12) {
-		t.Fatal("the leader does not outlast writes of 0.6 s")
+	for _, ticks := range []int{12, 40} { // A write syncs twice.
+		s := newTimedScript(t, "ABC")
+		s.takes["B"], s.takes["C"] = ticks, ticks
+		before := s.actors["A"].Status()
+		for range 20 {
+			s.write("A")
+		}
+		for _, a := range s.actors {
+			if now := a.Status(); now.Leader != "A" || now.Term != before.Term {
+				t.Errorf("with writes of %d ticks, the status is %+v", ticks, now)
+			}
+		}
 	}
-	steppedDown := errors.New("the leader stepped down during a write of 2 s")
-	known.Issue(t, map[bool]error{false: steppedDown}[savesBesideSlowDisks(t, 40)], steppedDown)
+}
+
+func TestSlowDisksElectALeader(t *testing.T) {
+	s := newTimedScript(t, "ABC")
+	s.takes = map[string]int{"A": 40, "B": 40, "C": 40}
+	s.write("A")
+	s.down["A"] = true
+	for began := s.now; s.actors["B"].Status().Leader != s.actors["C"].Status().Leader ||
+		s.actors["B"].Status().Leader == "A" || s.actors["B"].Status().Leader == ""; s.tick() {
+		if s.now-began > 400 {
+			t.Fatal("there is no leader after ten writes' time")
+		}
+	}
+	s.write("B")
+}
+
+func TestALeaderWhoseDiskHangsMakesWay(t *testing.T) {
+	s := newTimedScript(t, "ABC")
+	s.takes["A"] = 1 << 30
+	if ticks := s.write("B"); ticks > 0 {
+		t.Errorf("a write waited %d ticks for the leader's disk", ticks)
+	}
+	for range 150 {
+		s.tick()
+	}
+	if s.write("C"); s.actors["C"].Status().Leader == "A" || s.actors["A"].Status().DiskError == "" {
+		t.Errorf("its status is %+v", s.actors["A"].Status())
+	}
+}
+
+func TestDistantReplicasReplaceTheirLeaderInOneElection(t *testing.T) {
+	for lag := range 40 {
+		s := newTimedScript(t, "ABCDE")
+		s.way, s.takes["B"] = 2, 40
+		for range lag {
+			s.tick()
+		}
+		s.write("C")
+		s.down["A"] = true
+		if ticks := s.write("E"); time.Duration(ticks)*replica.TickInterval > 2500*time.Millisecond {
+			t.Errorf("after %d ticks, the first write took %d, until term %d", lag, ticks, s.actors["E"].Status().Term)
+		}
+	}
+}
+
+func TestADistantFollowerReadsInOneRoundTrip(t *testing.T) {
+	s := newTimedScript(t, "ABCDE")
+	s.run("ABCDE") // The followers meet.
+	s.way = 6
+	s.write("C")
+	if ticks := s.await("B", (*replica.Core).Barrier); ticks != 2*s.way || len(s.actors["B"].machine.read()) != 1 {
+		t.Errorf("it took %d ticks to read %q", ticks, s.actors["B"].machine.read())
+	}
+}
+
+func TestAPollOfADeposedLeaderConfirmsNoRead(t *testing.T) {
+	s := newScriptWith(t, "ABCDE", func(cfg *replica.CoreConfig) {
+		cfg.RoundTrip = func(string) time.Duration { return replica.TickInterval }
+	})
+	s.run("ABCDE")
+	old := s.actors["C"].disk.Clone()
+	s.mustElect("E", "CDE")
+	s.save("E", "step", "CDE")
+	s.boot("C", old)
+	s.pass(1, "C", "BC") // They exchange hellos.
+	s.hold = func(m replica.Message) bool { return m.From+m.To == "AC" || m.From+m.To == "CA" }
+	for _, among := range []string{"AB", "ABC", "ABD"} {
+		if s.read("B", among).ok {
+			t.Errorf("among %s, B answered without the step", among)
+		}
+	}
 }

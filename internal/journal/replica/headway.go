@@ -54,7 +54,7 @@ type standing struct {
 func (c *Core) watchHeadway() {
 	h, state := &c.headway, c.raft.BasicStatus()
 	h.stalled = false
-	if state.RaftState != raft.StateLeader {
+	if state.RaftState != raft.StateLeader || c.alone() {
 		return
 	}
 	for _, p := range c.peers {
@@ -78,13 +78,22 @@ func (c *Core) watchHeadway() {
 	}
 	h.led = c.ticks
 	late := c.ticks - h.moved - stallTicks<<h.doublings
-	h.stalled = late > 0 && late > c.carriageTicks()
+	h.stalled = late > 0 && late > c.carriageTicks()+c.requestSlack()
 	if h.stalled && c.majority(func(p *peer) bool { return !p.full }) { // Or else nobody could do better.
-		c.cfg.Log.Warn("stepping down, since too few replicas save this leader's entries")
-		*h = headway{doublings: min(h.doublings+1, mostDoublings), abstainUntil: c.ticks + abstainTicks}
-		c.stopOn(c.Flush())
-		c.restartRaft()
+		c.stepDown("too few replicas save this leader's entries")
+	} else if c.writingTicks() == stuckTicks && state.GetCommit() > c.store.lastIndex() {
+		c.stepDown("the others save this leader's entries, and its own disk does not answer")
 	}
+}
+
+func (c *Core) stepDown(why string) {
+	c.cfg.Log.Warn("stepping down, since " + why)
+	c.headway = headway{
+		doublings:    min(c.headway.doublings+1, mostDoublings),
+		abstainUntil: c.ticks + abstainTicks + 2*c.exchangeTicks(),
+	}
+	c.stopOn(c.Flush())
+	c.restartRaft()
 }
 
 // carriageTicks is the longest that the entries on their way to any voter that answers may take.
@@ -93,7 +102,7 @@ func (c *Core) carriageTicks() int {
 	for _, p := range c.electorate() {
 		first, _ := c.store.FirstIndex()
 		first = max(first, p.withheld.acked+1)
-		if first > c.store.lastIndex() || c.ticks-p.standing.answered >= liveTicks || !c.awaits(p) {
+		if first > c.store.lastIndex() || !c.answers(p) || !c.awaits(p) {
 			continue
 		}
 		if p.snapshotDue != 0 {
@@ -141,9 +150,11 @@ func (c *Core) noteHeadway(p *peer) {
 
 // able applies point 18 on a leader.
 func (c *Core) able(p *peer) bool {
-	s := p.standing
-	return p.boot != 0 && !p.recovering && !p.full && c.ticks-s.answered < liveTicks && c.ticks-s.since < saveTicks
+	saves := c.ticks-p.standing.since < saveTicks+2*(c.tripTicks()+p.writeTicks)
+	return p.boot != 0 && !p.recovering && !p.full && c.answers(p) && saves
 }
+
+func (c *Core) answers(p *peer) bool { return c.ticks-p.standing.answered < liveTicks+2*c.tripTicks() }
 
 // awaitsRollCall reports whether a peer that seems able has yet to show it, by saving the entry before a change.
 func (c *Core) awaitsRollCall(change Change) bool {

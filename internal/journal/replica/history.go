@@ -6,8 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // One history.
@@ -69,12 +67,11 @@ func (c *Core) remind() {
 	}
 }
 
-// found draws a short label, if this replica is about to write the first entry. It reports false if the disk fails it.
-func (c *Core) found() bool {
-	if c.store.lineage().continued || c.alone() {
-		return true
+// found draws a short label, if this replica is about to write the first entry.
+func (c *Core) found() {
+	if !c.store.lineage().continued && !c.alone() {
+		c.store.label = c.boot >> 40 &^ settled
 	}
-	return c.relabel(c.boot >> 40 &^ settled)
 }
 
 // settled is the bit that a message adds to its sender's label, once that has committed an entry.
@@ -89,17 +86,15 @@ func (c *Core) history() uint64 {
 
 // follows reports whether a leader's message may be heeded, and first takes on its origin and label.
 func (c *Core) follows(p *peer, m *raftpb.Message, history uint64) bool {
-	if p.log.rosters.newest < c.knownRoster || !c.inherit(p.log.origin) {
+	if p.log.rosters.newest < c.knownRoster {
 		return false
 	}
-	return c.history()&settled != 0 || m.GetTerm() < c.raft.BasicStatus().GetTerm() || c.relabel(history&^settled)
-}
-
-func (c *Core) relabel(label uint64) bool {
-	if label != c.store.label && !c.wrote(c.cfg.Disk.Write([]disk.Record{jsonRecord(labelKey, label)})) {
-		return false
+	if p.log.origin.Index > c.store.origin.Index {
+		c.store.origin = p.log.origin
 	}
-	c.store.label = label
+	if c.history()&settled == 0 && m.GetTerm() >= c.raft.BasicStatus().GetTerm() {
+		c.store.label = history &^ settled
+	}
 	return true
 }
 

@@ -85,6 +85,7 @@ func (c *Core) enfranchise() bool {
 
 // consider hands Raft a request for a vote, as point 8 has it.
 func (c *Core) consider(m *raftpb.Message) {
+	c.collect() // Entries that have just come may hold a roster.
 	if newest := c.store.newestRoster(); !c.votesIn(newest) && !slices.Contains(newest.Former, c.cfg.Identity.Name) {
 		m.LogTerm = new(uint64(math.MaxUint64))
 	}
@@ -123,10 +124,11 @@ func (c *Core) learnCommit(at point) {
 		return
 	}
 	c.stopOn(c.Flush())
+	if c.saving.pending() { // The entry may be about to be replaced. The next message will say the same.
+		return
+	}
 	if term, err := c.store.Term(at.Index); err == nil && term == at.Term && at.Index > c.store.hard.GetCommit() {
-		hard := proto.CloneOf(c.store.hard)
-		hard.Commit = &at.Index
-		c.store.noteCommit(hard)
+		c.store.noteCommit(at.Index)
 		c.restartRaft()
 		c.stopOn(c.Flush())
 	}

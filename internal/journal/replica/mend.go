@@ -139,22 +139,22 @@ func (c *Core) settleLacked(at uint64) {
 	}
 }
 
-// dropUnneeded deletes the blobs that a checkpoint came without, but not what may be the last copy of a needed one.
-// Those that it leaves, as after a crash, are in doubt.
-func (c *Core) dropUnneeded(deletions []disk.Record) {
-	if len(deletions) == 0 {
-		return
+// dropUnneeded drops the blobs that a checkpoint came without, but not what may be the last copy of a needed one.
+// It returns their deletions. Those that it leaves, as after a crash, are in doubt.
+func (c *Core) dropUnneeded(deletions []disk.Record) []disk.Record {
+	if len(deletions) == 0 || !c.mends() {
+		return nil
 	}
 	needed, missing, err := c.store.blobs.survey(c.cfg.Needs)
 	if err != nil || len(missing) > 0 {
 		c.stopOnDamage(err)
-		return
+		return nil
 	}
 	deletions = slices.DeleteFunc(slices.Clone(deletions), func(r disk.Record) bool { return needed[hashIn(r.Key)] })
 	for _, r := range deletions {
 		c.store.blobs.drop(hashIn(r.Key))
 	}
-	c.wrote(c.cfg.Disk.Write(deletions))
+	return deletions
 }
 
 func sortedHashes[V any](set map[[32]byte]V) [][32]byte {

@@ -30,7 +30,7 @@ const (
 	inboxSize = 256
 	// blobsInFlight keeps an upload from filling the log faster than other proposals can pass it.
 	blobsInFlight = 64
-	// stuckAfter is how long one turn of the Core may take before the replica no longer passes for healthy.
+	// stuckAfter is how long a write or a turn of the Core may take before the replica no longer passes for healthy.
 	stuckAfter = 5 * time.Second
 	// abandonAfter is how long a replica waits for the users of a damaged file, whose locks bbolt may never release.
 	abandonAfter = 2 * time.Second
@@ -72,10 +72,13 @@ type Node struct {
 
 	running context.Context
 	inbox   chan func(*Core) // work for the one goroutine that may change the Core
-	asides  sync.WaitGroup
-	stop    context.CancelCauseFunc
-	done    chan struct{}
-	err     error // set before done is closed
+	// asides hand what is left of their work to finished, until the Core has ended.
+	asides   sync.WaitGroup
+	finished chan func(*Core)
+	ended    chan struct{}
+	stop     context.CancelCauseFunc
+	done     chan struct{}
+	err      error // set before done is closed
 
 	mu        sync.Mutex
 	status    Status
@@ -97,6 +100,8 @@ func Start(cfg Config) (*Node, error) {
 		brief:    cfg.Brief,
 		uploads:  newWindow(),
 		inbox:    make(chan func(*Core), inboxSize),
+		finished: make(chan func(*Core)),
+		ended:    make(chan struct{}),
 		done:     make(chan struct{}),
 		changed:  make(chan struct{}),
 	}
@@ -126,15 +131,17 @@ func Start(cfg Config) (*Node, error) {
 		Founded: cfg.Founded, Listen: cfg.Listen, Listed: slices.Sorted(maps.Keys(cfg.Addresses)),
 		MostLogBytes: int(memory.Budget() / 4),
 
-		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
+		Needs: cfg.Needs, Now: now, Aside: n.aside,
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes.to(m.To).enqueue(m) },
 		Seated: n.seat,
 
 		SendingPage: func(to string) bool { return n.routes.to(to).bulk.hasPage() },
+		RoundTrip:   func(to string) time.Duration { return n.routes.to(to).trip.get() },
 	})
 	if err != nil {
 		stop(nil)
+		close(n.ended)
 		return nil, errors.Join(describe(path, err), n.file.Close())
 	}
 	n.status = n.core.Status()
@@ -198,6 +205,7 @@ func (n *Node) serve(ctx context.Context, path string) {
 	closed := make(chan error, 1)
 	go func() {
 		failure = n.run(ctx, n.core)
+		close(n.ended)
 		n.stop(failure)
 		n.routes.wait()
 		n.asides.Wait()
@@ -233,8 +241,9 @@ func (n *Node) run(ctx context.Context, core *Core) error {
 		work := (*Core).Tick
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return n.finish(core, context.Cause(ctx))
 		case <-ticker.C:
+		case work = <-n.finished:
 		case work = <-n.inbox:
 		}
 		n.beginTurn()
@@ -249,12 +258,21 @@ func (n *Node) run(ctx context.Context, core *Core) error {
 	}
 }
 
-func (n *Node) aside(ctx context.Context, work func() (then func())) {
+// finish lets a replica that is asked to stop end its writes, so that a deletion's space is given back.
+func (n *Node) finish(core *Core, cause error) error {
+	for errors.Is(cause, context.Canceled) && core.saving.busy {
+		(<-n.finished)(core)
+		cause = cmp.Or(core.Flush(), cause)
+	}
+	return cause
+}
+
+func (n *Node) aside(work func() (then func())) {
 	n.asides.Go(func() {
 		then := work()
 		select {
-		case n.inbox <- func(*Core) { then() }:
-		case <-ctx.Done():
+		case n.finished <- func(*Core) { then() }:
+		case <-n.ended:
 		}
 	})
 }
@@ -300,10 +318,14 @@ func (n *Node) Status() Status {
 	defer n.mu.Unlock()
 	status := n.status
 	if stuck := time.Since(n.busySince); !n.busySince.IsZero() && stuck > stuckAfter {
-		// Only the disk keeps the Core so long. The others have chosen another leader by now.
-		status.Leader, status.DiskError = "", fmt.Sprintf("the disk has not answered for %d s", stuck/time.Second)
+		// Only a read keeps the Core so long. The others have chosen another leader by now.
+		status.Leader, status.DiskError = "", silentDisk(stuck)
 	}
 	return status
+}
+
+func silentDisk(since time.Duration) string {
+	return fmt.Sprintf("the disk has not answered for %d s", since/time.Second)
 }
 
 // Changed returns a channel that is closed when an entry has been applied or the status has changed.

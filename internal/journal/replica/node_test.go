@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,7 +76,7 @@ func TestAnEmptyReplacementAtANewAddressGetsStateAndBlobs(t *testing.T) {
 	c := startCluster(t, "replace", 3)
 	c.leader()
 	c.stop(2)
-	blobs := randomBlobs(500, 50<<10) // enough that the log no longer reaches back to the start
+	blobs := randomBlobs(1000, 50<<10) // enough that the log no longer reaches back to the start
 	c.retry(func() error { return c.members[0].node().PutBlobs(t.Context(), blobs) })
 	c.propose(0, "registered")
 	c.replace(2)
@@ -128,7 +129,7 @@ func TestADamagedBlobStopsTheReplica(t *testing.T) {
 	c := startCluster(t, "rot", 1)
 	node, blob := c.members[0].node(), randomBlobs(1, 5<<20)[0] // large enough for a checkpoint
 	check(t, node.PutBlobs(t.Context(), [][]byte{blob}))
-	c.read(0)
+	check(t, node.Backup(t.Context(), io.Discard)) // It waits for the checkpoint.
 	path := filepath.Join(c.members[0].dir, replica.FileName)
 	file := must.Have(os.OpenFile(path, os.O_WRONLY, 0))
 	must.Have(file.WriteAt(bytes.ReplaceAll(must.Have(os.ReadFile(path)), blob[:16], make([]byte, 16)), 0))

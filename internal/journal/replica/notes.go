@@ -28,7 +28,6 @@ func (s *store) loadNotes() error {
 
 func (s *store) saveNotes() { s.state.Put(notesKey, encodeJSON(s.notes)) }
 
-// noteMarkers follows the saving of entries, which replace any at or after their place.
 func (s *store) noteMarkers(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		maps.DeleteFunc(s.notes.pending, func(index uint64, _ string) bool { return index >= e.GetIndex() })

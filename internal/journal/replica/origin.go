@@ -71,15 +71,3 @@ func readOrigin(d disk.Disk) (origin Origin, err error) {
 }
 
 func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index, s.news()} }
-
-// inherit takes a leader's origin before any of its entries, and reports whether the disk took it.
-func (c *Core) inherit(origin Origin) bool {
-	if origin.Index <= c.store.origin.Index {
-		return true
-	}
-	if !c.wrote(c.cfg.Disk.Write([]disk.Record{jsonRecord(originKey, origin)})) {
-		return false
-	}
-	c.store.origin = origin
-	return true
-}

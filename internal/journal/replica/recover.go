@@ -111,10 +111,11 @@ func (s *store) refound(id Identity, commands [][]byte) error {
 	term := s.hard.GetTerm() + 1
 	entries := commandEntries(point{origin.Index, term}, commands)
 	origin.Index += uint64(len(entries))
-	if err := s.append(&raftpb.HardState{Term: &term, Commit: &origin.Index}, entries); err != nil {
+	log, err := s.appending(&raftpb.HardState{Term: &term, Commit: &origin.Index}, entries)
+	if err != nil {
 		return err
 	}
-	return s.disk.Write([]disk.Record{identityRecord(s.format, id), jsonRecord(originKey, origin)})
+	return s.disk.Write(append(log.batch, identityRecord(s.format, id), jsonRecord(originKey, origin)))
 }
 
 // commandEntries numbers some commands from the index after a point, in its term.

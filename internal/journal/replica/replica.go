@@ -175,18 +175,29 @@ type tag struct {
 	marked  uint64 // the index of the marker by which its boot last caught up
 	roster  uint64 // the version in its folder; hearsay is not passed on, or it would outlive every restart
 	full    uint64 // 1 while its disk has no room
+	// writeTicks is what its last write took.
+	writeTicks uint64
+	poll       pollWord
 }
 
-func (t tag) encode() (data []byte) {
-	for _, number := range []uint64{t.history, t.marked, t.roster, t.full} {
-		data = binary.AppendUvarint(data, number)
+// numbers lists the fields as they travel. An earlier release reads the first four.
+func (t *tag) numbers() []*uint64 {
+	return []*uint64{
+		&t.history, &t.marked, &t.roster, &t.full, &t.writeTicks,
+		&t.poll.asks, &t.poll.answers, &t.poll.term, &t.poll.commit, &t.poll.roster,
+	}
+}
+
+func (t *tag) encode() (data []byte) {
+	for _, number := range t.numbers() {
+		data = binary.AppendUvarint(data, *number)
 	}
 	return bytes.TrimRight(data, "\x00")
 }
 
 func (m Message) tag() (t tag) {
 	rest := bytes.NewReader(m.Tag)
-	for _, number := range []*uint64{&t.history, &t.marked, &t.roster, &t.full} {
+	for _, number := range t.numbers() {
 		*number, _ = binary.ReadUvarint(rest)
 	}
 	return t

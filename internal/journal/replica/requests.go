@@ -24,6 +24,7 @@ const (
 // requests holds what this replica's clients are waiting for, oldest first.
 type requests struct {
 	serial    uint64
+	poll      uint64 // the serial as of the latest poll
 	proposals []*proposal
 	reads     []*read
 	marking   bool // one of the proposals is a marker
@@ -56,11 +57,13 @@ func (p *proposal) waited(from, now int) int {
 
 // read waits until this replica has applied all that was committed when the read began.
 type read struct {
+	serial    uint64
+	leader    pollWord // the first answer to a poll from the latest leader
 	token     []byte
 	sent      lastSent
 	confirmed bool
 	index     uint64
-	deadline  int
+	since     int
 	done      func(error)
 }
 
@@ -121,7 +124,7 @@ func (c *Core) Barrier(done func(error)) {
 	r := &c.requests
 	r.serial++
 	token := entry{boot: c.boot, serial: r.serial}.encode()
-	r.reads = append(r.reads, &read{token: token, deadline: c.ticks + requestTicks, done: done})
+	r.reads = append(r.reads, &read{serial: r.serial, token: token, since: c.ticks, done: done})
 }
 
 // submitRequests sends the leader each request that it may not have.
@@ -135,10 +138,10 @@ func (c *Core) submitRequests() {
 		}
 		return
 	}
-	now := lastSent{term: state.GetTerm(), tick: c.ticks}
+	now, resend := lastSent{term: state.GetTerm(), tick: c.ticks}, resendTicks+2*c.tripTicks()
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
-		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks
+		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resend
 		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
 		}
@@ -148,9 +151,12 @@ func (c *Core) submitRequests() {
 		}
 	}
 	for _, r := range c.requests.reads {
-		if c.caughtUp && !r.confirmed && (r.sent.term != now.term || now.tick >= r.sent.tick+resendTicks) {
+		if c.caughtUp && !r.confirmed && (r.sent.term != now.term || now.tick >= r.sent.tick+resend) {
 			r.sent = now
 			c.raft.ReadIndex(r.token)
+			if r.serial > c.requests.poll && state.Lead != c.id && c.tripTicks() > 0 {
+				c.poll()
+			}
 		}
 	}
 }
@@ -207,7 +213,7 @@ func (c *Core) confirmReads(confirmations []raft.ReadState) {
 				r.confirmed, r.index = true, s.Index
 			}
 		}
-		ready := r.confirmed && r.index <= c.applied
+		ready := r.confirmed && r.index <= c.applied || c.pollConfirms(r)
 		if ready {
 			r.done(nil)
 		}
@@ -234,18 +240,22 @@ func (c *Core) abandonUnsaved() {
 }
 
 func (c *Core) expireRequests() {
-	removed := c.removed(c.cfg.Identity.Name)
+	if c.alone() { // It waits only for its disk.
+		return
+	}
+	removed, patience := c.removed(c.cfg.Identity.Name), requestTicks+c.requestSlack()
 	c.failProposals(func(p *proposal) error {
-		if p.waited(p.since, c.ticks) < requestTicks && !removed || p.kind == markerEntry {
+		if p.waited(p.since, c.ticks) < patience && !removed || p.kind == markerEntry {
 			return nil
 		}
 		return c.unavailable()
 	})
 	c.requests.reads = slices.DeleteFunc(c.requests.reads, func(r *read) bool {
-		if c.ticks >= r.deadline || removed {
+		over := c.ticks-r.since >= patience || removed
+		if over {
 			r.done(c.unavailable())
 		}
-		return c.ticks >= r.deadline || removed
+		return over
 	})
 }
 

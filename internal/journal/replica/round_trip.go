@@ -35,8 +35,11 @@ func (r *roundTrip) note(took time.Duration) {
 	}
 }
 
-func (r *roundTrip) heldUp(took time.Duration) bool {
+// get returns 0 until a batch has arrived.
+func (r *roundTrip) get() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return took > 2*min(r.least, r.before)+postSlack
+	return min(r.least, r.before)
 }
+
+func (r *roundTrip) heldUp(took time.Duration) bool { return took > 2*r.get()+postSlack }

@@ -19,12 +19,13 @@ type script struct {
 	members []string
 	random  *rand.Rand
 	actors  map[string]*actor
-	needs   replica.Needs // of those that start from now on
-	known   uint64        // likewise, their KnownRoster
-	founded bool          // likewise
-	listen  int           // likewise
-	era     int           // likewise
-	listed  []string      // likewise
+	needs   replica.Needs             // of those that start from now on
+	known   uint64                    // likewise, their KnownRoster
+	founded bool                      // likewise
+	listen  int                       // likewise
+	era     int                       // likewise
+	listed  []string                  // likewise
+	adjust  func(*replica.CoreConfig) // likewise; it may be nil
 	flying  []replica.Message
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
@@ -42,8 +43,11 @@ type actor struct {
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
 // newScript starts a cluster with the first member as its leader, and all caught up.
-func newScript(t *testing.T, names string) *script {
+func newScript(t *testing.T, names string) *script { return newScriptWith(t, names, nil) }
+
+func newScriptWith(t *testing.T, names string, adjust func(*replica.CoreConfig)) *script {
 	s := &script{t: t, members: strings.Split(names, ""), random: newRandom(), actors: map[string]*actor{}}
+	s.adjust = adjust
 	for _, name := range s.members {
 		s.boot(name, disk.NewMemory())
 	}
@@ -53,7 +57,7 @@ func newScript(t *testing.T, names string) *script {
 
 func (s *script) boot(name string, d *disk.Memory) {
 	a := &actor{disk: d, machine: &list{}}
-	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
+	cfg := replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members, Era: s.era},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
 		KnownRoster: s.known, Founded: s.founded, Listen: s.listen, Listed: s.listed,
@@ -63,7 +67,11 @@ func (s *script) boot(name string, d *disk.Memory) {
 				return m.Page != nil && m.From == name && m.To == to
 			})
 		},
-	}))
+	}
+	if s.adjust != nil {
+		s.adjust(&cfg)
+	}
+	a.Core = must.Have(replica.NewCore(cfg))
 	s.actors[name] = a
 }
 

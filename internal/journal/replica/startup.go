@@ -32,8 +32,9 @@ const greetingTicks = 20
 type withheld struct {
 	grant *raftpb.Message // its latest vote or pre-vote for this replica
 
-	term    uint64 // in which the next two were set
+	term    uint64 // in which the rest were set
 	acked   uint64 // the last entry that it says it holds
+	trusted uint64 // the last that it has said so of while it was not suspect
 	counted uint64 // the last entry that Raft has been told it holds
 }
 
@@ -66,6 +67,7 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	c.stopOn(c.Flush())
 	restarted := p.boot != 0
 	p.boot, p.admitted = boot, admitted{}
+	p.polled = polled{}
 	p.standing.held = 0
 	state := c.raft.BasicStatus()
 	if restarted && state.RaftState != raft.StateFollower && slices.Contains(c.peers, p) {
@@ -114,7 +116,7 @@ func (c *Core) screenGrant(p *peer, m *raftpb.Message, suspect bool) {
 	if m.GetType() == raftpb.MsgPreVoteResp {
 		wanted++
 	}
-	if m.GetTerm() != wanted {
+	if m.GetTerm() != wanted || m.GetType() == raftpb.MsgPreVoteResp && c.timer.yielding {
 		return
 	}
 	p.withheld.grant = m
@@ -159,12 +161,23 @@ func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 		c.notePulled(p, m.GetIndex())
 	}
 	p.withheld.acked = max(p.withheld.acked, m.GetIndex())
+	if !suspect {
+		p.withheld.trusted = max(p.withheld.trusted, m.GetIndex())
+	}
 	if !suspect || m.GetIndex() <= c.harmless() {
 		c.count(p, m.GetIndex())
 	}
-	for _, other := range c.peers {
-		if index := min(other.withheld.acked, c.harmless()); index > other.withheld.counted {
-			c.count(other, index)
+	c.countWithheld(term)
+}
+
+// countWithheld follows each acknowledgement, and each write of the leader's own.
+func (c *Core) countWithheld(term uint64) {
+	for _, p := range c.peers {
+		if p.withheld.term != term {
+			return // Nobody has answered in this term.
+		}
+		if index := max(min(p.withheld.acked, c.harmless()), p.withheld.trusted); index > p.withheld.counted {
+			c.count(p, index)
 		}
 	}
 }
@@ -179,6 +192,9 @@ func (c *Core) harmless() uint64 {
 }
 
 func (c *Core) count(p *peer, index uint64) {
+	if change := c.store.newestRoster().At.Index; change > c.store.lastIndex() { // Point 21.
+		index = min(index, change-1)
+	}
 	p.withheld.counted = max(p.withheld.counted, index)
 	c.step(&raftpb.Message{
 		Type: raftpb.MsgAppResp.Enum(), From: new(p.id), To: new(c.id), Term: new(p.withheld.term), Index: new(index),

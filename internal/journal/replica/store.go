@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -74,6 +77,10 @@ type store struct {
 	state  *disk.Section
 	blobs  *blobs
 	rosters
+
+	// The origin and the label are saved with the next entries, or the next checkpoint that is installed.
+	savedOrigin Origin
+	savedLabel  uint64
 
 	hard       *raftpb.HardState
 	checkpoint point
@@ -176,8 +183,8 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine, now func() time.T
 	if err := errors.Join(readJSON(d, labelKey, &s.label), s.reset(at.Checkpoint), s.Append(entries)); err != nil {
 		return nil, err
 	}
-	s.noteRosters(entries)
-	s.noteMarkers(entries)
+	s.savedOrigin, s.savedLabel = s.origin, s.label
+	s.note(entries)
 	if len(id.Members) == 1 {
 		at.Commit = s.lastIndex() // One disk is a majority.
 	}
@@ -246,38 +253,70 @@ func (s *store) lastIndex() uint64 {
 	return index
 }
 
-// orCurrent returns the hard state that a Ready stands for: an empty one means no change.
-func (s *store) orCurrent(hard *raftpb.HardState) *raftpb.HardState {
-	if raft.IsEmptyHardState(hard) {
-		return s.hard
-	}
-	return hard
+// note follows entries into Raft's log, where they replace any at or after their place.
+func (s *store) note(entries []*raftpb.Entry) {
+	s.noteRosters(entries)
+	s.noteMarkers(entries)
 }
 
-// noteCommit keeps a new commit index for the next write. It is not worth a write of its own.
-func (s *store) noteCommit(hard *raftpb.HardState) { s.hard = s.orCurrent(hard) }
+// noteAnew forgets the entries that were noted and never saved.
+func (s *store) noteAnew(applied uint64) {
+	s.logged = nil
+	clear(s.notes.pending)
+	if applied < s.lastIndex() {
+		entries, _ := s.Entries(applied+1, s.lastIndex()+1, math.MaxUint64) // None of these has been compacted.
+		s.note(entries)
+	}
+}
 
-// append saves entries, which replace any at or after their place.
-func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
-	hard = s.orCurrent(hard)
-	batch := []disk.Record{positionRecord(hard, s.checkpoint)}
+// noteCommit keeps a commit index for the next write.
+func (s *store) noteCommit(index uint64) {
+	if index > s.hard.GetCommit() {
+		s.hard = &raftpb.HardState{Term: s.hard.Term, Vote: s.hard.Vote, Commit: &index}
+	}
+}
+
+// An update is a write to the disk, and what brings the store in line once that has succeeded.
+// No other write may come in between.
+type update struct {
+	batch []disk.Record
+	done  func() error
+}
+
+// head returns the update of all that is neither log nor state. A nil hard state stands for the present one.
+func (s *store) head(hard *raftpb.HardState, commit uint64, checkpoint point) update {
+	hard = cmp.Or(hard, s.hard)
+	hard = &raftpb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(max(commit, s.hard.GetCommit()))}
+	batch, origin, label := []disk.Record{positionRecord(hard, checkpoint)}, s.origin, s.label
+	if origin != s.savedOrigin {
+		batch = append(batch, jsonRecord(originKey, origin))
+	}
+	if label != s.savedLabel {
+		batch = append(batch, jsonRecord(labelKey, label))
+	}
+	return update{batch, func() error {
+		hard.Commit = new(max(hard.GetCommit(), s.hard.GetCommit()))
+		s.hard = hard
+		s.savedOrigin, s.savedLabel = origin, label
+		return nil
+	}}
+}
+
+// appending saves entries, which replace any at or after their place.
+func (s *store) appending(hard *raftpb.HardState, entries []*raftpb.Entry) (update, error) {
+	head := s.head(hard, hard.GetCommit(), s.checkpoint)
+	batch := head.batch
 	for _, e := range entries {
 		data, err := proto.Marshal(e)
 		if err != nil {
-			return err
+			return update{}, err
 		}
 		batch = append(batch, disk.Record{Key: logKey(e.GetIndex()), Value: data})
 	}
 	if len(entries) > 0 {
 		batch = append(batch, dropEntries(entries[len(entries)-1].GetIndex(), s.lastIndex())...)
 	}
-	if err := s.disk.Write(batch); err != nil {
-		return err
-	}
-	s.hard = hard
-	s.noteRosters(entries)
-	s.noteMarkers(entries)
-	return s.Append(entries)
+	return update{batch, func() error { return errors.Join(head.done(), s.Append(entries)) }}, nil
 }
 
 func dropEntries(after, through uint64) (batch []disk.Record) {
@@ -287,38 +326,38 @@ func dropEntries(after, through uint64) (batch []disk.Record) {
 	return batch
 }
 
-// saveCheckpoint replaces the log up to the machine's last entry by the records that those entries changed.
-func (s *store) saveCheckpoint(machine StateMachine, at point) error {
+// checkpointing replaces the log up to the machine's last entry by the records that those entries changed.
+// Further entries may be applied before it is done.
+func (s *store) checkpointing(machine StateMachine, at point) (update, error) {
 	machine.Checkpoint()
-	batch := append(dropEntries(s.checkpoint.Index, at.Index), positionRecord(s.hard, at))
-	if err := s.state.Save(append(batch, s.blobs.unsaved()...)...); err != nil {
-		return err
-	}
-	s.blobs.saved()
-	s.checkpoint, s.backups = at, nil
-	s.appliedBytes = 0
-	s.earlier = append(s.earlier, at.Index)
-	s.savedRoster = s.roster
-	_, err := s.CreateSnapshot(at.Index, s.id.confState(s.roster), nil)
-	if err != nil || len(s.earlier) <= keptCheckpoints {
-		return err
-	}
-	oldest := s.earlier[0]
-	s.earlier = s.earlier[1:]
-	return s.Compact(oldest)
+	state, stateSaved := s.state.Changes()
+	blobs := s.blobs.unsaved()
+	head, roster := s.head(nil, at.Index, at), s.roster
+	bytes := s.appliedBytes
+	return update{slices.Concat(dropEntries(s.checkpoint.Index, at.Index), head.batch, blobs, state), func() error {
+		stateSaved()
+		s.blobs.saved(blobs)
+		s.checkpoint, s.backups = at, nil
+		s.appliedBytes -= bytes
+		s.earlier = append(s.earlier, at.Index)
+		s.savedRoster = roster
+		_, err := s.CreateSnapshot(at.Index, s.id.confState(roster), nil)
+		if err := cmp.Or(err, head.done()); err != nil || len(s.earlier) <= keptCheckpoints {
+			return err
+		}
+		oldest := s.earlier[0]
+		s.earlier = s.earlier[1:]
+		return s.Compact(oldest)
+	}}, s.state.Err()
 }
 
-// install replaces the log and the state by another replica's checkpoint, which is in the spare place.
-func (s *store) install(hard *raftpb.HardState, at point, droppedBlobs []disk.Record) error {
-	// Entries that follow the checkpoint are saved later, so they cannot be marked as committed yet.
-	hard = proto.CloneOf(s.orCurrent(hard))
-	hard.Commit = &at.Index
-	batch := dropEntries(s.checkpoint.Index, s.lastIndex())
-	batch = append(batch, positionRecord(hard, at), identityRecord(s.otherFormat(), s.id))
-	if err := s.disk.Write(append(batch, droppedBlobs...)); err != nil {
-		return err
-	}
-	s.hard, s.format = hard, s.otherFormat()
-	s.blobs.replaced()
-	return s.reset(at)
+// installing replaces the log and the state by another replica's checkpoint, which is in the spare place.
+func (s *store) installing(hard *raftpb.HardState, at point, droppedBlobs []disk.Record) update {
+	head, swap := s.head(hard, at.Index, at), []disk.Record{identityRecord(s.otherFormat(), s.id)}
+	batch := slices.Concat(dropEntries(s.checkpoint.Index, s.lastIndex()), head.batch, swap, droppedBlobs)
+	return update{batch, func() error {
+		s.format = s.otherFormat()
+		s.blobs.replaced()
+		return errors.Join(head.done(), s.reset(at))
+	}}
 }

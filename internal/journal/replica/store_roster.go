@@ -44,7 +44,6 @@ func (s *store) loadRoster() error {
 	return err
 }
 
-// noteRosters follows the saving of entries, which replace any at or after their place.
 func (s *store) noteRosters(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		s.logged = slices.DeleteFunc(s.logged, func(r Roster) bool { return r.At.Index >= e.GetIndex() })

@@ -172,7 +172,7 @@ func TestAReplacementGetsARecordThatIsLargerThanAnyCommand(t *testing.T) {
 	c.leader()
 	c.stop(2)
 	c.propose(0, "swell")
-	blobs := randomBlobs(500, 50<<10) // enough that the log no longer reaches back to the start
+	blobs := randomBlobs(1000, 50<<10) // enough that the log no longer reaches back to the start
 	c.retry(func() error { return c.members[0].node().PutBlobs(t.Context(), blobs) })
 	c.replace(2)
 	if got := c.read(2); len(got) != 1 || len(got[0]) != 3*replica.MaxCommand || c.members[2].machine.restores() < 2 {

@@ -153,7 +153,7 @@ func (c *Core) oustOlderLeader() {
 	c.ousting.waited++
 	if c.ousting.waited > due && c.appliedTerm == state.GetTerm() {
 		c.ousting = ousting{bids: c.ousting.bids + 1}
-		c.timer.backOff(c.cfg.Random)
+		c.backOff()
 		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(state.Lead), To: new(c.id)})
 	}
 }

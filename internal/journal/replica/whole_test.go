@@ -105,6 +105,7 @@ type simulated struct {
 	forgot     bool // its disk has gone back, and it has not caught up since
 	image      *disk.Memory
 	backup     *slowBackup
+	asides     []func() // each runs at some later time, unless the replica restarts
 }
 
 func (r *simulated) Write(batch []disk.Record) error {
@@ -146,7 +147,7 @@ type world struct {
 	replicas []*simulated
 	names    []string
 
-	mending                          bool
+	mending, slowDisks               bool
 	blobs, lateOneIn, latest, period int
 
 	now    int
@@ -166,6 +167,7 @@ type change struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	t.Helper()
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), mending: seed%2 == 1, history: map[[32]byte][]change{}}
+	w.slowDisks = seed%3 != 0
 	w.names = strings.Split("ABCDE"[:w.oneOf(3, 3, 5)], "")
 	w.blobs, w.period = w.oneOf(6, 30, 700), w.oneOf(2, 4, 8)
 	w.lateOneIn, w.latest = w.oneOf(5, 15, 60), w.oneOf(5, 40, 200)
@@ -184,6 +186,7 @@ func (w *world) anyReplica() *simulated   { return w.replicas[w.random.IntN(len(
 func (w *world) boot(r *simulated) {
 	r.endBackup()
 	r.dead, r.writesLeft = false, 0
+	r.asides = nil
 	r.Limit(math.MaxInt)
 	cfg := CoreConfig{
 		Identity: Identity{Cluster: "seeded", Name: r.name, Members: w.names}, Disk: r, Machine: &table{},
@@ -193,6 +196,11 @@ func (w *world) boot(r *simulated) {
 				w.send(m)
 			}
 		},
+	}
+	if w.slowDisks {
+		cfg.Aside = func(work func() func()) {
+			r.asides = append(r.asides, func() { r.asides = append(r.asides, work()) })
+		}
 	}
 	if w.mending { // Every blob that a replica should hold is needed.
 		cfg.Needs = func(func([32]byte) ([]byte, error)) ([][32]byte, error) {
@@ -341,7 +349,7 @@ func (w *world) disturb() {
 	case draw < 64 && w.mending:
 		w.spoil(r, false)
 	case draw < 85 && r.backup == nil && r.core.caughtUp:
-		r.beginBackup()
+		r.core.whenIdle(r.beginBackup)
 	case draw < 90:
 		w.compare(r.core, false)
 	}
@@ -363,6 +371,7 @@ func (w *world) spoil(r *simulated, lose bool) {
 }
 
 func (r *simulated) beginBackup() {
+	r.endBackup()
 	ctx, end := context.WithCancel(r.world.t.Context())
 	m := must.Have(r.core.moment(ctx))
 	keys := slices.Concat(must.Have(r.Keys(m.place)), must.Have(r.Keys(blobPrefix)))
@@ -413,16 +422,27 @@ func (w *world) tick() {
 				w.deliver(f.Message)
 			}
 		}
+		for _, r := range w.replicas {
+			for len(r.asides) > 0 && (w.calm || !w.oneIn(3)) {
+				i := w.random.IntN(len(r.asides))
+				next := r.asides[i]
+				r.asides = slices.Delete(r.asides, i, i+1)
+				w.watchInstallation(r, next)
+			}
+		}
 	}
 }
 
 func (w *world) deliver(m Message) {
 	r := w.replicas[slices.Index(w.names, m.To)]
+	w.watchInstallation(r, func() { must.Have(0, r.core.Receive(m)) })
+}
+
+func (w *world) watchInstallation(r *simulated, do func()) {
 	format := r.core.store.format
-	must.Have(0, r.core.Receive(m))
-	installed := r.core.store.format != format
+	do()
 	w.flush(r)
-	if installed {
+	if r.core.store.format != format {
 		w.compare(r.core, false)
 	}
 }

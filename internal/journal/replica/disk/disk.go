@@ -31,7 +31,7 @@ type Disk interface {
 	Keys(prefix string) ([]string, error)
 	// Room returns ErrFull unless a write of about this many bytes would leave some space.
 	Room(bytes int) error
-	// Shrink gives the space of deleted records back, if that is worth it. It must not overlap a Write.
+	// Shrink gives the space of deleted records back, if that is worth it. Writes go on meanwhile.
 	Shrink() error
 	// Verify reads every record, and returns ErrDamaged if one has changed or is missing.
 	Verify() error

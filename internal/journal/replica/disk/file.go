@@ -28,6 +28,10 @@ const (
 	// A larger value gets a bucket of its own. bbolt keeps up to four values in a leaf
 	// however large they are, and would rewrite them all whenever one of them changes.
 	largeValue = 2 << 10
+	// mapHeadroom is mapped beyond twice the file. To map more, bbolt waits for every reader and holds up new ones.
+	mapHeadroom = 1 << 30
+	// A file that has to grow does so by half its size, within these bounds.
+	leastGrowth, mostGrowth = 16 << 10, 16 << 20
 )
 
 var (
@@ -44,9 +48,13 @@ type File struct {
 	OnDamage func(error)
 
 	path string // no link, since Shrink renames a file to it
-	// replacing keeps readers off db while Shrink replaces it. The goroutine that writes need not take it.
-	replacing sync.RWMutex
-	db        *bbolt.DB
+	// Shrink holds shrinking throughout, and the other two while it replaces db.
+	// A write holds writing, and a reader holds replacing until its transaction has begun.
+	shrinking, writing sync.Mutex
+	replacing          sync.RWMutex
+	db                 *bbolt.DB
+	// missed gathers what is written while Shrink copies. It is nil at other times.
+	missed []Record
 	// keys are those that should be in the file, so that a lost record is not taken for one that never was.
 	keys keySet
 	// newest is the last transaction that was committed. bbolt falls back to the one before if its header is damaged.
@@ -104,17 +112,29 @@ func Copy(from, to string) error {
 }
 
 func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{
+	options := &bbolt.Options{
 		Timeout:        time.Millisecond,
 		ReadOnly:       readOnly,
 		NoFreelistSync: true, // A stored list of free pages would have no checksum.
 		FreelistType:   bbolt.FreelistMapType,
 		PageSize:       pageSize,
 		Logger:         newTripwire(),
-	})
+	}
+	if !readOnly {
+		options.InitialMmapSize = mapHeadroom
+		if info, err := os.Stat(path); err == nil {
+			options.InitialMmapSize += 2 * int(info.Size())
+		}
+	}
+	db, err := bbolt.Open(path, 0o600, options)
+	if errors.Is(err, unix.ENOMEM) { // The process has a limit on its addresses.
+		options.InitialMmapSize = 0
+		db, err = bbolt.Open(path, 0o600, options)
+	}
 	_, fromSystem := errors.AsType[*fs.PathError](err)
 	switch {
 	case err == nil:
+		db.AllocSize = leastGrowth
 		return db, nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, ErrLocked
@@ -132,6 +152,8 @@ func (f *File) Close() error { return f.db.Close() }
 
 // Write implements Disk.
 func (f *File) Write(batch []Record) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	var id int
 	err := guard(func() error {
 		// Not Update: after a panic, that walks the damaged tree in a goroutine beyond the guard's reach.
@@ -150,16 +172,21 @@ func (f *File) Write(batch []Record) error {
 		if err := store(tx, batch); err != nil {
 			return err
 		}
+		f.db.AllocSize = min(max(int(tx.Size()/2), leastGrowth), mostGrowth)
 		return f.commit(tx)
 	})
 	if outOfSpace(err) && !f.holds(id) {
 		return ErrFull
 	}
-	if err == nil {
-		f.newest.Store(int64(id))
-		f.keys.follow(batch)
+	if err != nil {
+		return err
 	}
-	return err
+	f.newest.Store(int64(id))
+	f.keys.follow(batch)
+	if f.missed != nil {
+		f.missed = append(f.missed, batch...)
+	}
+	return nil
 }
 
 var (
@@ -316,21 +343,30 @@ func (f *File) view(from string, look func(*bbolt.Bucket) error) error {
 
 // read lets look see the file as the last write left it.
 func (f *File) read(look func(*bbolt.Tx) error) error {
-	f.replacing.RLock()
-	defer f.replacing.RUnlock()
-	newest := f.newest.Load()
 	err := guard(func() error {
-		return f.db.View(func(tx *bbolt.Tx) error {
-			if int64(tx.ID()) < newest {
-				return errForgetful
-			}
-			return look(tx)
-		})
+		tx, newest, err := f.begin()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }() // It has changed nothing.
+		if int64(tx.ID()) < newest {
+			return errForgetful
+		}
+		return look(tx)
 	})
 	if f.OnDamage != nil && errors.Is(err, ErrDamaged) {
 		f.OnDamage(err)
 	}
 	return err
+}
+
+// begin returns a transaction for reading, and the last one that it must show.
+func (f *File) begin() (tx *bbolt.Tx, newest int64, err error) {
+	f.replacing.RLock()
+	defer f.replacing.RUnlock()
+	newest = f.newest.Load()
+	tx, err = f.db.Begin(false)
+	return tx, newest, err
 }
 
 // beforeGap returns the key that comes before a missing one, or nil.

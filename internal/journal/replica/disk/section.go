@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -67,23 +68,34 @@ func (s *Section) Put(key string, value []byte) {
 	s.unsaved[key] = value
 }
 
-// Save writes the changes and some other records at once. It must not overlap a Put.
-// If the disk refuses them, the changes stay in memory. After a failed read it writes nothing.
-func (s *Section) Save(batch ...Record) error {
+// Changes returns the records that are not yet written, and what to call once they are. Puts may go on meanwhile.
+func (s *Section) Changes() (batch []Record, written func()) {
 	s.mu.Lock()
-	for _, key := range slices.Sorted(maps.Keys(s.unsaved)) {
-		batch = append(batch, Record{s.prefix + key, s.unsaved[key]})
+	defer s.mu.Unlock()
+	taken := maps.Clone(s.unsaved)
+	for _, key := range slices.Sorted(maps.Keys(taken)) {
+		batch = append(batch, Record{s.prefix + key, taken[key]})
 	}
-	s.mu.Unlock()
+	return batch, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		maps.DeleteFunc(s.unsaved, func(key string, now []byte) bool {
+			value, ok := taken[key]
+			return ok && bytes.Equal(value, now) && (value == nil) == (now == nil)
+		})
+	}
+}
+
+// Save writes the changes. If the disk refuses them, they stay in memory. After a failed read it writes nothing.
+func (s *Section) Save() error {
+	batch, written := s.Changes()
 	if err := s.Err(); err != nil {
 		return err
 	}
 	if err := s.disk.Write(batch); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unsaved = map[string][]byte{}
+	written()
 	return nil
 }
 

@@ -16,30 +16,45 @@ const copyBytes = 32 << 20
 // Shrink implements Disk. bbolt reuses free pages but never gives them back, so once
 // they are a quarter of the file, the records are copied into a new one that takes its place.
 func (f *File) Shrink() error {
+	f.shrinking.Lock()
+	defer f.shrinking.Unlock()
 	info, err := os.Stat(f.path)
-	if err != nil || 4*int64(f.freeBytes()) < info.Size() {
+	free := f.freeBytes()
+	if err != nil || 4*int64(free) < info.Size() {
 		return err
+	}
+	if Room(f.path, (int(info.Size())-free)/amplification) != nil { // The copy would take the room of other writes.
+		return nil
 	}
 	draft := f.path + ".shrunk"
 	_ = os.Remove(draft) // A crash may have left one.
+	defer func() { _ = os.Remove(draft) }()
 	smaller, err := openBolt(draft, false)
-	if err == nil {
-		err = guard(func() error { return bbolt.Compact(smaller, f.db, copyBytes) })
-		if err == nil {
-			err = os.Rename(draft, f.path)
-		}
-		if err != nil {
-			_ = smaller.Close() // It is about to be removed.
-		}
-	}
 	if err != nil {
-		_ = os.Remove(draft) // The old file is as good as before, and its free pages will be reused.
-		return nil
+		return nil // The old file is as good as before, and its free pages will be reused.
+	}
+	f.writing.Lock()
+	f.missed = []Record{}
+	f.writing.Unlock()
+	copied := guard(func() error { return bbolt.Compact(smaller, f.db, copyBytes) })
+	unused, err := f.changeOver(smaller, copied == nil)
+	return errors.Join(err, unused.Close()) // That waits for its readers.
+}
+
+// changeOver brings a copy up to date and puts it in the file's place, if it can. It returns the one that is left over.
+// The copy may have some of the missed records already, which does no harm since they are written in order.
+func (f *File) changeOver(smaller *bbolt.DB, whole bool) (unused *bbolt.DB, err error) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	missed := f.missed
+	f.missed = nil
+	catchUp := func() error { return smaller.Update(func(tx *bbolt.Tx) error { return store(tx, missed) }) }
+	if !whole || len(missed) > 0 && guard(catchUp) != nil || os.Rename(smaller.Path(), f.path) != nil {
+		return smaller, nil
 	}
 	f.replacing.Lock()
-	defer f.replacing.Unlock()
-	old := f.db
-	f.db = smaller
+	unused, f.db = f.db, smaller
 	f.newest.Store(0) // The new file counts its transactions anew.
-	return errors.Join(atomicfile.SyncFolder(filepath.Dir(f.path)), old.Close())
+	f.replacing.Unlock()
+	return unused, atomicfile.SyncFolder(filepath.Dir(f.path))
 }

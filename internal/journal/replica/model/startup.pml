@@ -11,6 +11,7 @@
  *    (0 to 2) at a time are held back instead, while a restart is still to come, to arrive at any later time.
  *  - An append carries the leader's whole log. Logs are paths in a tree, so a log is named by its last entry.
  *  - Every entry is a marker for each recovering replica whose boot its leader knows.
+ *  - What a replica knows may be ahead of what it has saved (../saving.go). A write saves all of it, at any time.
  *  - Pre-votes and leases are left out. They only forbid steps.
  *  - All replicas start caught up, with empty logs. Any may lose its disk; replica 0 may get an old one.
  */
@@ -76,6 +77,13 @@
 #define NO_MARKER false
 #endif
 
+#ifndef ANSWER_UNSAVED
+#define ANSWER_UNSAVED false
+#endif
+#ifndef COUNT_UNSAVED
+#define COUNT_UNSAVED false
+#endif
+
 mtype = { Follower, Candidate, Leader, Vote, Grant, Append, Ack };
 
 typedef Entry {
@@ -86,7 +94,7 @@ typedef Entry {
 typedef Disk { byte term, vote = NOBODY, last }
 
 typedef Replica {
-	Disk disk;
+	Disk disk, saved;           /* as Raft sees it, and as a crash would leave it */
 	mtype role = Follower;
 	byte boot, knows[N];
 	bool recovering;
@@ -106,6 +114,7 @@ Entry entry[ENTRIES + 1]; /* entry 0 is the empty log */
 Replica r[N];
 Disk image;               /* an earlier state of replica 0's disk */
 Message slow[SLOW + 1];   /* the last place holds the message being handled */
+bool waits;               /* the message being handled may not leave until its sender has saved */
 byte entries, restarts, committed;
 
 #define m slow[SLOW]
@@ -122,6 +131,10 @@ inline find(log, at) {
 	skip
 }
 
+inline copyDisk(x, y) { x.term = y.term; x.vote = y.vote; x.last = y.last }
+
+inline save(who) { copyDisk(r[who].saved, r[who].disk) }
+
 inline copy(a, b) {
 	a.kind = b.kind; a.from = b.from; a.to = b.to; a.fromBoot = b.fromBoot; a.toBoot = b.toBoot;
 	a.term = b.term; a.last = b.last; a.recovering = b.recovering
@@ -135,7 +148,8 @@ inline compose(what, sender, receiver, log) {
 	peer = receiver;
 	m.kind = what; m.last = log; m.from = sender; m.to = peer;
 	m.fromBoot = r[m.from].boot; m.toBoot = r[m.from].knows[m.to];
-	m.term = r[m.from].disk.term; m.recovering = r[m.from].recovering
+	m.term = r[m.from].disk.term; m.recovering = r[m.from].recovering;
+	waits = m.kind == Vote || m.kind != Append && !ANSWER_UNSAVED /* point 19 */
 }
 
 inline stepDown(who) {
@@ -216,7 +230,8 @@ inline onAck() {
 	k = entry[m.last].index;
 	me.acked[m.from] = (k > me.acked[m.from] -> k : me.acked[m.from]);
 	me.counted[m.from] = ((!SUSPECT || UNGATED_ACKS) && k > me.counted[m.from] -> k : me.counted[m.from]);
-	many = 1; all = 1;
+	find(me.saved.last, k);
+	many = (e == m.last || COUNT_UNSAVED); all = many; /* point 19 */
 	for (i : 0 .. N - 1) { many = many + (me.counted[i] >= k); all = all + (me.acked[i] >= k) };
 	if
 	:: (many >= MAJORITY || all >= EVERYBODY) && entry[m.last].term == me.disk.term && k > entry[me.commit].index ->
@@ -276,12 +291,12 @@ inline unmark(who) {
 	skip
 }
 
-/* Point 6: some entry of its log is committed and is its marker. */
+/* Points 6 and 20: some entry of its saved log is committed and is its marker. */
 inline catchUp(who) {
 	many = 0;
 	for (k : 1 .. ENTRIES) {
 		find(committed, k); all = e;
-		find(r[who].disk.last, k);
+		find(r[who].saved.last, k);
 		many = many || e == all && (entry[e].marks & BIT(who))
 	};
 	if
@@ -290,18 +305,18 @@ inline catchUp(who) {
 	fi
 }
 
-/* A leader that has committed in its term asks for heartbeats, and answers if a majority counts. */
+/* A leader has committed in its term. It, or any replica that polls the others, answers if a majority counts. */
 inline confirmRead(who) {
 	many = 0;
 	for (i : 0 .. N - 1) {
-		many = many + (r[i].disk.term <= r[who].disk.term && r[who].knows[i] == r[i].boot &&
-			(!r[i].recovering || UNGATED_READS))
+		many = many + (r[i].disk.term <= r[who].disk.term && (!r[i].recovering || UNGATED_READS))
 	};
 	assert(many < MAJORITY || r[who].commit == committed)
 }
 
 inline restart(who, wiped) {
 	restarts++;
+	copyDisk(r[who].disk, r[who].saved);
 	stepDown(who); unmark(who);
 	r[who].boot++; r[who].knows[who] = r[who].boot;
 	r[who].recovering = r[who].recovering || SUSPECT_AFTER(wiped)
@@ -314,7 +329,7 @@ inline tellAll(what, who, other) {
 		:: else
 		fi;
 		do
-		:: m.kind != 0 -> receive()
+		:: m.kind != 0 -> save(m.from); receive()
 		:: else -> break
 		od
 	};
@@ -349,6 +364,7 @@ inline catchAllUp(leader, other) {
 #define ANY(x) if :: x = 0 :: x = 1 :: x = 2 :: x = 3 :: x = 4 fi
 #define BAD    (r[0].bad + r[1].bad + r[2].bad + r[3].bad + r[4].bad)
 #endif
+#define LEAVES (m.kind != 0 && !waits)
 #define MAY_DELAY (restarts < RESTARTS)
 #define MAY_GO_BAD(who) (restarts < RESTARTS && (r[who].bad || BAD < N - MAJORITY))
 
@@ -368,16 +384,14 @@ active proctype cluster() {
 		:: d_step { restarts < RESTARTS -> restart(a, false) }
 		:: d_step {
 			MAY_GO_BAD(a) -> restart(a, true);
-			r[a].bad = true; r[a].disk.term = 0; r[a].disk.vote = NOBODY; r[a].disk.last = 0
+			r[a].bad = true; r[a].disk.term = 0; r[a].disk.vote = NOBODY; r[a].disk.last = 0; save(a)
 		}
 		:: d_step {
 			a == 0 && MAY_GO_BAD(0) -> restart(0, false);
-			r[0].bad = true; r[0].disk.term = image.term; r[0].disk.vote = image.vote; r[0].disk.last = image.last
+			r[0].bad = true; copyDisk(r[0].disk, image); save(0)
 		}
-		:: d_step {
-			a == 0 && restarts < RESTARTS ->
-			image.term = r[0].disk.term; image.vote = r[0].disk.vote; image.last = r[0].disk.last
-		}
+		:: d_step { a == 0 && restarts < RESTARTS -> copyDisk(image, r[0].saved) }
+		:: d_step { save(a) }
 		:: ANY(b);
 			if
 			:: d_step { r[a].knows[b] != r[b].boot -> learn(a, b, r[b].boot) } /* a hello */
@@ -389,17 +403,19 @@ active proctype cluster() {
 		fi;
 		do
 		:: m.kind == 0 -> break
-		:: d_step { m.kind != 0 -> receive() }
+		:: d_step { m.kind != 0 && waits -> save(m.from); waits = false }
+		:: d_step { LEAVES -> receive() }
 		:: d_step { m.kind == Grant || m.kind == Ack -> erase(m) }
-		:: d_step { m.kind != 0 && SLOW > 0 && slow[0].kind == 0 && MAY_DELAY -> copy(slow[0], m); erase(m) }
-		:: d_step { m.kind != 0 && SLOW > 1 && slow[SLOW / 2].kind == 0 && MAY_DELAY -> copy(slow[SLOW / 2], m); erase(m) }
+		:: d_step { LEAVES && SLOW > 0 && slow[0].kind == 0 && MAY_DELAY -> copy(slow[0], m); erase(m) }
+		:: d_step { LEAVES && SLOW > 1 && slow[SLOW / 2].kind == 0 && MAY_DELAY -> copy(slow[SLOW / 2], m); erase(m) }
 		od;
 		d_step {
 			if
-			:: restarts == RESTARTS -> image.term = 0; image.vote = NOBODY; image.last = 0
+			:: restarts == RESTARTS -> image.term = 0; image.vote = NOBODY; image.last = 0;
+				for (i : 0 .. N - 1) { save(i) } /* No crash is left to tell the difference. */
 			:: else
 			fi;
-			a = 0; b = 0
+			a = 0; b = 0; waits = false
 		}
 	}
 	od
