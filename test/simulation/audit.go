@@ -25,6 +25,7 @@ type audit struct {
 	*world
 	// voters has a bit for each replica that votes. Entries that are committed with a change go by the earlier ones.
 	voters, earlierVoters uint
+	rosterVersion         uint64
 	proposals             []*proposal
 	order                 []*proposal // as applied by whichever replica was first
 	blobs                 [][32]byte  // acknowledged ones
@@ -41,8 +42,8 @@ type proposal struct {
 	holders uint   // a bit for each replica that has written it
 	applied bool
 	outcome journal.Outcome
-	// votersAtFirst are the voters when it was proposed.
-	votersAtFirst uint
+	// rosterAtFirst is the version when it was proposed.
+	rosterAtFirst uint64
 	// savedIDs are its run's steps just after it was applied. The run may be deleted before the answer leaves.
 	savedIDs []string
 }
@@ -60,7 +61,7 @@ func (a *audit) label(command journal.Command, w *write) []byte {
 		a.violate("a command cannot be encoded: %v", err)
 	}
 	labelled := binary.BigEndian.AppendUint32([]byte(labelMark), uint32(len(a.proposals)))
-	a.proposals = append(a.proposals, &proposal{command: command, write: w, votersAtFirst: a.voters})
+	a.proposals = append(a.proposals, &proposal{command: command, write: w, rosterAtFirst: a.rosterVersion})
 	return append(labelled, encoded...)
 }
 
@@ -79,7 +80,7 @@ func (a *audit) written(place int, batch []disk.Record) {
 // commit takes the next command in the one true order.
 func (a *audit) commit(p *proposal, encoded []byte) {
 	majorityOf := func(voters uint) bool { return 2*bits.OnesCount(p.holders&voters) > bits.OnesCount(voters) }
-	if !majorityOf(a.voters) && (p.votersAtFirst == a.voters || !majorityOf(a.earlierVoters)) {
+	if !majorityOf(a.voters) && (p.rosterAtFirst == a.rosterVersion || !majorityOf(a.earlierVoters)) {
 		a.violate("promise 1: a command took effect when only %d replicas had written it", bits.OnesCount(p.holders))
 	}
 	if p.applied {

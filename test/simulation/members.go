@@ -78,6 +78,7 @@ func (c *cluster) seated(roster replica.Roster) {
 		c.rosters = append(c.rosters, roster)
 		c.note("roster", "%v", roster.Seats)
 		c.audit.earlierVoters, c.audit.voters = c.audit.voters, 0
+		c.audit.rosterVersion = roster.Version
 		for _, name := range roster.Names(replica.Voter) {
 			c.audit.voters |= 1 << c.named(name).place
 		}
