@@ -63,11 +63,6 @@ var bugs = []bug{
 		caughtAs: "promise 1: a command took effect when only",
 	},
 	{
-		name: "forget what changed during a checkpoint", file: "journal/replica/disk/section.go",
-		from: "return ok && bytes.Equal(value, now) && (value == nil) == (now == nil)",
-		to:   "return ok || bytes.Equal(value, now) || true", caughtAs: "promise|stopped",
-	},
-	{
 		name: "go by an answer to an earlier poll", file: "journal/replica/poll.go",
 		from: " && said.poll.answers >= r.serial", to: "",
 		schedules: "TestDistantReplicas", caughtAs: "stale read",
@@ -349,7 +344,7 @@ var bugs = []bug{
 	},
 	{
 		name: "never offer a checkpoint again", file: "journal/replica/checkpoint.go",
-		from: "c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)", to: "",
+		from: "c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)", to: "_ = raft.None",
 		caughtAs: "no progress",
 	},
 }

@@ -169,7 +169,7 @@ func TestAPollOfADeposedLeaderConfirmsNoRead(t *testing.T) {
 	s.hold = func(m replica.Message) bool { return m.From+m.To == "AC" || m.From+m.To == "CA" }
 	for _, among := range []string{"AB", "ABC", "ABD"} {
 		if s.read("B", among).ok {
-			t.Errorf("among %s, B answered without the step", among)
+			t.Errorf("violation: among %s, B answered without the step", among)
 		}
 	}
 }

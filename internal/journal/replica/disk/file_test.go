@@ -224,3 +224,20 @@ func TestOnlyAFilesOwnFolderIsPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestASectionKeepsWhatChangesWhileItIsWritten(t *testing.T) {
+	d := disk.NewMemory()
+	s := disk.NewSection(d, "s/")
+	for _, key := range []string{"same", "changed", "deleted"} {
+		s.Put(key, []byte{})
+	}
+	batch, written := s.Changes()
+	s.Put("changed", []byte("later"))
+	s.Put("deleted", nil)
+	s.Put("new", []byte("later"))
+	check(t, d.Write(batch))
+	written()
+	if left, _ := s.Changes(); len(left) != 3 || string(s.Get("changed")) != "later" || s.Get("deleted") != nil {
+		t.Errorf("still to be written: %q", left)
+	}
+}

@@ -11,7 +11,7 @@
  *    (0 to 2) at a time are held back instead, while a restart is still to come, to arrive at any later time.
  *  - An append carries the leader's whole log. Logs are paths in a tree, so a log is named by its last entry.
  *  - Every entry is a marker for each recovering replica whose boot its leader knows.
- *  - What a replica knows may be ahead of what it has saved (../saving.go). A write saves all of it, at any time.
+ *  - With UNSAVED, what a replica knows may be ahead of what it has saved (../saving.go). A write saves all of it.
  *  - Pre-votes and leases are left out. They only forbid steps.
  *  - All replicas start caught up, with empty logs. Any may lose its disk; replica 0 may get an old one.
  */
@@ -30,6 +30,9 @@
 #endif
 #ifndef PROGRESS
 #define PROGRESS 0
+#endif
+#ifndef UNSAVED
+#define UNSAVED 0
 #endif
 #ifndef SLOW
 #define SLOW 1
@@ -411,8 +414,11 @@ active proctype cluster() {
 		od;
 		d_step {
 			if
-			:: restarts == RESTARTS -> image.term = 0; image.vote = NOBODY; image.last = 0;
-				for (i : 0 .. N - 1) { save(i) } /* No crash is left to tell the difference. */
+			:: restarts == RESTARTS -> image.term = 0; image.vote = NOBODY; image.last = 0
+			:: else
+			fi;
+			if /* After the last crash, nothing could tell the difference. */
+			:: !UNSAVED || restarts == RESTARTS -> for (i : 0 .. N - 1) { save(i) }
 			:: else
 			fi;
 			a = 0; b = 0; waits = false
