@@ -126,7 +126,8 @@ func TestALeaderWhoseDiskHangsMakesWay(t *testing.T) {
 	for range 150 {
 		s.tick()
 	}
-	if s.write("C"); s.actors["C"].Status().Leader == "A" || s.actors["A"].Status().DiskError == "" {
+	s.write("C")
+	if s.actors["C"].Status().Leader == "A" || s.actors["A"].Status().DiskError == "" {
 		t.Errorf("its status is %+v", s.actors["A"].Status())
 	}
 }

@@ -287,7 +287,8 @@ type update struct {
 func (s *store) head(hard *raftpb.HardState, commit uint64, checkpoint point) update {
 	hard = cmp.Or(hard, s.hard)
 	hard = &raftpb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(max(commit, s.hard.GetCommit()))}
-	batch, origin, label := []disk.Record{positionRecord(hard, checkpoint)}, s.origin, s.label
+	batch := []disk.Record{positionRecord(hard, checkpoint)}
+	origin, label := s.origin, s.label
 	if origin != s.savedOrigin {
 		batch = append(batch, jsonRecord(originKey, origin))
 	}

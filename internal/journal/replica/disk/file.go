@@ -333,7 +333,7 @@ func (f *File) view(from string, look func(*bbolt.Bucket) error) error {
 		}
 		// It may just have been deleted. Only the whole file can tell.
 		if found, _ := bucket.Cursor().Seek([]byte(from)); expected && string(found) != from {
-			if err := verifyRecords(tx, func([]byte) {}); err != nil {
+			if err := verifyRecords(tx, nil); err != nil {
 				return err
 			}
 		}

@@ -36,9 +36,40 @@ func (f *File) Shrink() error {
 	f.writing.Lock()
 	f.missed = []Record{}
 	f.writing.Unlock()
-	copied := guard(func() error { return bbolt.Compact(smaller, f.db, copyBytes) })
+	copied := f.read(func(tx *bbolt.Tx) error { return copyRecords(smaller, tx) })
 	unused, err := f.changeOver(smaller, copied == nil)
 	return errors.Join(err, unused.Close()) // That waits for its readers.
+}
+
+// copyRecords is not bbolt.Compact, which commits its last values after their pages have been released to writers.
+func copyRecords(to *bbolt.DB, from *bbolt.Tx) error {
+	var batch []Record
+	size := 0
+	err := verifyRecords(from, func(key, value []byte) error {
+		batch, size = append(batch, Record{string(key), value}), size+len(key)+len(value)
+		if size < copyBytes {
+			return nil
+		}
+		err := pack(to, batch)
+		batch, size = nil, 0
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return pack(to, batch)
+}
+
+// pack writes to a copy, and fills its pages.
+func pack(db *bbolt.DB, batch []Record) error {
+	return db.Update(func(tx *bbolt.Tx) error {
+		bucket, err := tx.CreateBucketIfNotExists(recordsBucket)
+		if err != nil {
+			return err
+		}
+		bucket.FillPercent = 1
+		return store(tx, batch)
+	})
 }
 
 // changeOver brings a copy up to date and puts it in the file's place, if it can. It returns the one that is left over.
@@ -48,8 +79,7 @@ func (f *File) changeOver(smaller *bbolt.DB, whole bool) (unused *bbolt.DB, err 
 	defer f.writing.Unlock()
 	missed := f.missed
 	f.missed = nil
-	catchUp := func() error { return smaller.Update(func(tx *bbolt.Tx) error { return store(tx, missed) }) }
-	if !whole || len(missed) > 0 && guard(catchUp) != nil || os.Rename(smaller.Path(), f.path) != nil {
+	if !whole || len(missed) > 0 && pack(smaller, missed) != nil || os.Rename(smaller.Path(), f.path) != nil {
 		return smaller, nil
 	}
 	f.replacing.Lock()

@@ -41,7 +41,8 @@ func TestWritesGoOnWhileAFileShrinks(t *testing.T) {
 	go func() { shrunk <- file.Shrink() }()
 	written := 0
 	for ; len(shrunk) == 0; written++ {
-		check(t, file.Write([]disk.Record{{Key: fmt.Sprint("small", written), Value: []byte{1}}, gone[399]}))
+		small := disk.Record{Key: fmt.Sprint("small", written), Value: []byte{1}}
+		check(t, file.Write([]disk.Record{small, gone[399], large[200+written%199]}))
 	}
 	check(t, errors.Join(<-shrunk, file.Close()))
 	file = must.Have(disk.Open(path))

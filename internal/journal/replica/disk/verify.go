@@ -67,7 +67,10 @@ func verify(path string, found *keySet) error {
 		if err := verifyTree(file, uint64(tx.Cursor().Bucket().Root()), tx.Size()); err != nil {
 			return err
 		}
-		return verifyRecords(tx, found.add)
+		return verifyRecords(tx, func(key, _ []byte) error {
+			found.add(key)
+			return nil
+		})
 	})
 }
 
@@ -90,20 +93,23 @@ func verifyHeaders(file io.Reader) error {
 
 // Verify implements Disk.
 func (f *File) Verify() error {
-	return f.read(func(tx *bbolt.Tx) error { return verifyRecords(tx, func([]byte) {}) })
+	return f.read(func(tx *bbolt.Tx) error { return verifyRecords(tx, nil) })
 }
 
-func verifyRecords(tx *bbolt.Tx, found func(key []byte)) error {
+// verifyRecords shows each record to found, unless that is nil.
+func verifyRecords(tx *bbolt.Tx, found func(key, value []byte) error) error {
 	bucket := tx.Bucket(recordsBucket)
 	if bucket == nil {
 		return errNoRecords
 	}
 	total := bucket.Sequence()
 	err := bucket.ForEach(func(key, _ []byte) error {
-		_, sum, err := read(bucket, key)
+		value, sum, err := read(bucket, key)
 		total ^= sum
-		found(key)
-		return err
+		if err != nil || found == nil {
+			return err
+		}
+		return found(key, value)
 	})
 	if err != nil {
 		return err
