@@ -148,7 +148,7 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	}
 	t.player, t.before = t.usual, append(t.before[:0], t.sheet.columns...)
 	for isNew := false; ; copy(t.sheet.columns, t.before) {
-		err = t.player.Start(t.drawn.Key, b, scene.Origin)
+		err = t.player.Start(t.drawn.Key, b, t.logsFrom(b))
 		if err == nil && (isNew || !t.player.Cramped()) {
 			err = t.play(b, relays, w, doubtful)
 		}
@@ -163,11 +163,16 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	}
 }
 
+// logsFrom returns a second so early that a behaviour then tells of every try that counts.
+func (t *Taker) logsFrom(b *population.Behaviour) int64 {
+	return max(t.from-resolver.LongestFetchOf(b), t.player.Scene.Origin)
+}
+
 // play takes the player's resolver to the end. Each time that its log has doubled beyond the patience, it has an even
 // chance to be left out, and else counts double. That bounds the cost of the restless, and keeps their mean.
 func (t *Taker) play(b *population.Behaviour, relays resolver.Relays, w weight, doubtful bool) error {
 	scene := t.player.Scene
-	from, until := max(t.from-t.player.Resolver().LongestFetch(), scene.Origin), t.stops[len(t.stops)-1]
+	from, until := t.logsFrom(b), t.stops[len(t.stops)-1]
 	if err := t.player.Run(from); err != nil {
 		return err
 	}

@@ -43,9 +43,6 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 	case beginsAgain && p.canForget(last):
 		p.passLegs(horizon)
 		r.BeginAgain(last.lull.shape, horizon)
-		p.proofs.reset()
-		p.enrol(horizon + 1)
-		p.findNotice(horizon)
 		p.wake(horizon)
 		return true
 	case mended && last.isExact():

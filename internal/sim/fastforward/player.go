@@ -33,8 +33,8 @@ type Player struct {
 	Allocate memory.Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
-	// Strides counts the events and skips of Runners.
-	Strides int64
+	// Strides counts the events and skips of Runners, and Starts the resolvers that it has taken from the origin.
+	Strides, Starts int64
 	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, Looks
 	// those that an observation began, Surveys those that a survey did, and Detours those that the end of one did.
 	Legs, Settled, Looks, Surveys, Detours int64
@@ -144,13 +144,15 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 		return err
 	}
 	p.final, p.end = final, end
+	p.Starts++
 	p.enrolled = p.enrolled[:0]
-	p.r.StartDormant(&around, key, b)
-	p.proofs.reset()
-	p.enrol(p.Scene.Origin)
-	p.findNotice(p.Scene.Origin - 1)
-	p.wake(p.Scene.Origin - 1)
-	p.show(p.Scene.Origin - 1)
+	asked := end
+	if p.Account != nil || p.Watch != nil || p.history != nil {
+		asked = keyset.Always
+	}
+	now := p.r.StartDormant(&around, key, b, asked)
+	p.wake(now)
+	p.show(now)
 	return nil
 }
 

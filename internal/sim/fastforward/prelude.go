@@ -27,6 +27,9 @@ type circumstances struct {
 
 // wake takes a dormant resolver to the end of a second, or further.
 func (p *Player) wake(until int64) {
+	p.proofs.reset()
+	p.enrol(until + 1)
+	p.findNotice(until)
 	if from := p.opening(until); from != nil && p.coast(from, noticed, until) {
 		return
 	}

@@ -59,7 +59,7 @@ func (p *Player) TakeOver(u *Runner, key draw.Key, b *population.Behaviour) erro
 		return err
 	}
 	node := p.guide.node(u.Node)
-	p.r.StartDormant(&around, key, b)
+	p.r.StartDormant(&around, key, b, keyset.Always)
 	p.r.Restore(u, p.track, &node.shape)
 	p.proofs.reset()
 	p.proofs.changedAt, p.notice = u.Next(), keyset.Never

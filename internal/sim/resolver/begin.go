@@ -163,6 +163,12 @@ func (r *Resolver) BeginsAgainAt(now int64) bool {
 	return now == r.freshStateAt && now != lastBeforeStart && now < r.nextMend()
 }
 
+// forgetsAll reports whether it will begin again with nothing left of the time before, whatever it has then done.
+func (r *Resolver) forgetsAll() bool {
+	return r.BeginsAgainAt(r.freshStateAt) && (len(r.Upstreams) == 0 || !r.profile.StaysOnTCP) &&
+		r.Shares.NextRiskAnywhere(r.World.Origin) > r.freshStateAt
+}
+
 // BeginAgain leaves a resolver dormant that has coasted to that second, and has a Forgettable shape there.
 func (r *Resolver) BeginAgain(s *Shape, now int64) {
 	r.assumeRecords(s)

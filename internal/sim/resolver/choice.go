@@ -169,20 +169,32 @@ func (r *Resolver) askSite(site int, now int64, got *reply) {
 
 // askAnySite chooses among the replies of the sites in service, given that of the first. That stands if all are out.
 func (r *Resolver) askAnySite(first int, now int64, got *reply) {
-	var room [16]reply
-	replies, firstIsOut := append(room[:0], *got), false
+	var room [3]reply
+	replies := room[:0]
+	if out, _ := keyset.Within(r.World.Sites[first].Outages[keyset.UDP], now); !out {
+		replies = append(replies, *got)
+	}
 	for i := range r.World.Sites {
 		site := &r.World.Sites[i]
 		out, until := keyset.Within(site.Outages[keyset.UDP], now)
 		r.changesAt(until)
-		firstIsOut = firstIsOut || i == first && out
-		if i != first && !out && site.Share > 0 {
-			replies = append(replies, reply{})
-			r.askSite(i, now, &replies[len(replies)-1])
+		if i == first || out || site.Share == 0 {
+			continue
 		}
+		set, k := r.served(i, now), 0
+		for k < len(replies) && replies[k].set != set {
+			k++
+		}
+		if k < len(replies) {
+			replies[k].copies++
+		} else {
+			replies = append(replies, reply{})
+			r.askSite(i, now, &replies[k])
+		}
+		replies[k].rank = uint8(i) + 1
 	}
-	if firstIsOut && len(replies) > 1 {
-		replies = replies[1:]
+	if len(replies) == 0 {
+		replies = append(replies, *got)
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
 	if r.carries(got, now) {
@@ -235,6 +247,7 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 	var published, absent, disputed keyset.Keys
 	most, least := tooLarge-1, valid+1
 	useless, open := 0, 0
+	sure := false
 	for i := range replies {
 		got := &replies[i]
 		worth := r.worth(got, now)
@@ -248,11 +261,17 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 			keys := r.World.Sets[got.set].Published
 			published, absent = published|keys, absent|^keys
 			disputed |= got.disputed
-			if !r.store.Off && signers(&r.World.Sets[got.set])&r.sureAnchors() == 0 {
-				doubtful, open = got, open+1
-			}
-		} else {
-			useless++
+		}
+		switch {
+		case worth != valid:
+			useless += 1 + int(got.copies)
+		case r.store.Off || signers(&r.World.Sets[got.set])&r.sureAnchors() != 0:
+			sure = true
+		case doubtful == nil || got.rank >= doubtful.rank:
+			doubtful = got
+			fallthrough
+		default:
+			open += 1 + int(got.copies)
 		}
 		if revoking == nil && r.revokesAnchor(got, worth) {
 			revoking = got
@@ -264,14 +283,15 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		chosen = *revoking
 	case useless >= tries:
 		chosen = *worst
-	case useless+open >= tries && open < len(replies)-useless: // It may as well reject that one.
+	case useless+open >= tries && sure: // It may as well reject that one.
 		chosen = *doubtful
 	default:
 		chosen = *best
 		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge
 		chosen.afterUnsound = chosen.retried && least == unsound
 		if !chosen.retried && doubtful != nil && r.evidence.awaited && r.profile.KeepsFirstReply {
-			chosen.rejected, chosen.retried = doubtful.set, doubtful != best // Unobserved, it would reject that one.
+			// Unobserved, it would reject that one.
+			chosen.rejected, chosen.retried = doubtful.set, doubtful != best || best.copies > 0
 		}
 	}
 	chosen.disputed = disputed | published&absent

@@ -58,6 +58,8 @@ type reply struct {
 	passage                     passage
 	// silent has a bit for each cache whose query no site takes, if it may as well ask that one.
 	silent uint8
+	// copies is how many more sites give the same, and rank orders the last of them among those of other replies.
+	copies, rank uint8
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }

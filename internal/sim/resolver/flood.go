@@ -9,12 +9,18 @@ import (
 
 // tellFloods gives the Wire the floods that go on from a second, for as long as the State stays as it is.
 func (r *Resolver) tellFloods(from int64) {
-	if r.Wire == nil {
+	if r.Wire != nil {
+		r.replaceFloods(from)
+	}
+}
+
+func (r *Resolver) replaceFloods(from int64) {
+	troubled := r.cache.trouble != verdict.NoCause || r.cache.flooding || r.Timers.Fetch[Probe].Stage == Waiting
+	if !troubled && !r.Shares.Lottery.Most && r.floods.Route == (load.Route{}) {
 		return
 	}
 	var floods load.Floods
-	if (r.cache.trouble != verdict.NoCause || r.cache.flooding || r.Timers.Fetch[Probe].Stage == Waiting) &&
-		r.loadsRoot() {
+	if troubled && r.loadsRoot() {
 		floods = r.ownFloods()
 	}
 	if r.Shares.Lottery.Most && r.life.on && !r.life.crashed && r.Validates() {

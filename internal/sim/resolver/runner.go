@@ -116,8 +116,10 @@ func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 		return false
 	}
 	way, _ := r.straightWay(now)
-	return way != 0 && (r.Wire == nil || eachLife && len(r.restarts.Cycles) == 0 ||
-		!r.safe.Contains(now) && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1))
+	if r.Wire == nil || eachLife && len(r.restarts.Cycles) == 0 {
+		return way != 0 || r.straight.homely && r.isPunctual()
+	}
+	return way != 0 && !r.safe.Contains(now) && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1)
 }
 
 // Pack makes a Runner of the resolver, but for its Node and Last, and reports whether it could.

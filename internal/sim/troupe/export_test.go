@@ -1,11 +1,11 @@
 package troupe
 
-// Legs returns through how many lulls its actors have coasted, which they do on their way from the origin.
-func (t *Troupe) Legs() (legs int64) {
+// Starts returns how often its actors have been taken from the origin.
+func (t *Troupe) Starts() (starts int64) {
 	for _, tier := range t.tiers {
 		for _, p := range tier {
-			legs += p.player.Legs
+			starts += p.player.Starts
 		}
 	}
-	return legs
+	return starts
 }

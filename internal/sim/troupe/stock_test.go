@@ -25,14 +25,14 @@ var (
 	firstCase = flag.Uint64("first-case", 1, "seed of the first")
 )
 
-// holdFrom plays from a second on. It also returns the Legs of its troupe's first cue.
-func holdFrom(t *testing.T, config troupe.Config, from int64) (_ *load.Shares, legs int64) {
+// holdFrom plays from a second on. It also returns the Starts of its troupe's first cue.
+func holdFrom(t *testing.T, config troupe.Config, from int64) (_ *load.Shares, starts int64) {
 	t.Helper()
 	all := must.Have(troupe.New(t.Context(), config))
 	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
 		answer, err := all.Follow(ctx, cue)
 		if cue.Afresh {
-			legs = all.Legs()
+			starts = all.Starts()
 		}
 		return []*troupe.Answer{answer}, err
 	}
@@ -42,12 +42,12 @@ func holdFrom(t *testing.T, config troupe.Config, from int64) (_ *load.Shares, l
 	for p.Reached < config.Until {
 		must.Have(0, p.Advance(t.Context(), config.Until, math.MaxInt64))
 	}
-	return p.Shares, legs
+	return p.Shares, starts
 }
 
 func TestAStockChangesNoShare(t *testing.T) {
 	lotteries := []load.Lottery{{}, {Number: 1, Most: true}, {Number: 2, Candidate: 1}, {Number: 3}, {}}
-	var legs [5]int64
+	var starts [5]int64
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		inputs := [...]populationtest.Case{
 			storm.Weeks(seed), populationtest.Brief(seed, 40).Flooded(seed),
@@ -70,8 +70,8 @@ func TestAStockChangesNoShare(t *testing.T) {
 			config.Lottery, config.Recurs = lottery, false
 			want, _ := holdFrom(t, config, root.Origin)
 			config.Recurs = true
-			got, coasted := holdFrom(t, config, min(want.NextDropAnywhere(root.Origin), root.End-1))
-			legs[i] += coasted
+			got, started := holdFrom(t, config, min(want.NextDropAnywhere(root.Origin), root.End-1))
+			starts[i] += started
 			for phase := range root.Phases {
 				if !bytes.Equal(want.Encode(phase, root.End), got.Encode(phase, root.End)) {
 					t.Fatalf("seed %d: the shares of lottery %d differ in phase %d", seed, i, phase)
@@ -79,7 +79,7 @@ func TestAStockChangesNoShare(t *testing.T) {
 			}
 		}
 	}
-	if warm := legs[3]; warm+warm/4 >= min(legs[0], legs[4]) {
-		t.Errorf("actors coasted through %v lulls, although the fourth lottery has a stock that the ends lack", legs)
+	if warm := starts[3]; warm+warm/4 >= min(starts[0], starts[4]) {
+		t.Errorf("actors were taken from the origin %v times, although the fourth lottery has a stock that the ends lack", starts)
 	}
 }
