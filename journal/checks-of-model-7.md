@@ -30,7 +30,7 @@ The gaps (seeds 91001 to 91010) and the 2,000 records (from 30000 and 40000) ran
 | `newer-forwarders` | It fails, and [we hold it to be wrong](bugs/knot-kept-an-early-key.md). Two separate checks in the lab came to that. |
 | `distant-replicas-lose-their-leader` | It fails, as before. Replicas on several continents are still to be built. |
 | `chance-floods-meet` | It takes over ten minutes, as before, and its own limit of 15 ended it on the crowded machine. |
-| `freezes-outgrow-budget` | Its first rehearsal timed out at a load of 80 or more, as it does with 2c2f673d. |
+| `freezes-outgrow-budget` | It cannot set itself up: its first rehearsal times out, also on an idle machine and with 2c2f673d. The load was first blamed, wrongly. See [its replacement](freezes-on-a-budget.md). |
 
 ## What it cost
 

@@ -7,12 +7,10 @@ import (
 	"flag"
 	"fmt"
 	"sync"
-	"syscall"
 	"testing"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
-	"halvard.example/rollcall/test/faults/rig"
 )
 
 var crowdsFlag = flag.Int("crowds", 1, "crowd the nodes' memory under this many fault schedules, -parallel at a time")
@@ -63,34 +61,4 @@ func (b *bench) crowd(t *testing.T, seed uint64) (peak int64, node string) {
 	}
 	conclude(t, contests.Calls(), record.CheckContests(contests.Calls()), dir)
 	return cluster.PeakMemory()
-}
-
-// Each new leader cuts the shards that nobody holds anew, and a worker must not take on all those pieces at once.
-func TestFreezesKeepToTheBudget(t *testing.T) {
-	t.Parallel()
-	const freezes, tooMuch = 6, crowdsBudget / 4 * 5
-	b, dir := newBench(t, "testdata/crowded", *seedFlag), evidenceDir(t)
-	b.cores = busyCores
-	s := b.newStriker(t, dir, rig.Size{Replicas: 3, Coordinators: 3, Workers: 3})
-	s.cluster.LimitMemory(crowdsBudget)
-	s.awaitWorkers(3)
-	frozen := 0
-	for try := 0; try < tries && frozen < freezes; try++ {
-		s.rehearse(func(ctx context.Context) {
-			for frozen < 2*freezes && s.pass(ctx, 1+s.random.IntN(8)) {
-				if leader := s.awaitLeader(ctx, 0); s.strike(ctx, leader, leader, syscall.SIGSTOP) {
-					frozen++
-				}
-			}
-		})
-	}
-	if peak, node := s.cluster.PeakMemory(); peak > tooMuch || frozen < freezes {
-		t.Errorf("after %d freezes, %s has held %d MiB", frozen, node, peak>>20)
-	}
-	for _, worker := range s.cluster.Workers() {
-		if worker.Logged("needs more memory") {
-			t.Errorf("%s says that a run which fits does not", worker.Name)
-		}
-	}
-	b.judge(t, s.operator.Session, dir)
 }

@@ -11,8 +11,12 @@ import (
 )
 
 // LimitMemory restarts the coordinators and the workers with a budget of so many bytes.
-func (c *Cluster) LimitMemory(budget int64) {
-	nodes := slices.Concat(c.coordinators, c.workers)
+func (c *Cluster) LimitMemory(budget int64) { limit(budget, slices.Concat(c.coordinators, c.workers)) }
+
+// LimitWorkers is LimitMemory for the workers alone.
+func (c *Cluster) LimitWorkers(budget int64) { limit(budget, c.workers) }
+
+func limit(budget int64, nodes []*node) {
 	kill(nodes...)
 	for _, n := range nodes {
 		n.env = []string{fmt.Sprint("GOMEMLIMIT=", budget)}
