@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 )
@@ -84,31 +85,54 @@ func (f *Forecast) findRanges(ctx context.Context, listed []Sheet) error {
 	})
 }
 
+// tables holds those whose lists can be used again.
+var tables = sync.Pool{New: func() any { return new([2]Table) }}
+
 // with returns the sheet after some changes, which are in order of id.
 func (s Sheet) with(changes []change) (Sheet, error) {
-	var old Table
+	pair := tables.Get().(*[2]Table)
+	defer tables.Put(pair)
+	old, next := &pair[0], &pair[1]
 	if err := old.Open(s); err != nil {
 		return "", err
 	}
-	var b Builder
-	b.Rows = make([]Row, 0, len(old.Rows)+len(changes))
-	add := func(row Row, of *Table) {
-		row.Life, row.Route = b.LifeNumber(of.Lives[row.Life]), b.RouteNumber(of.Routes[row.Route])
-		b.Rows = append(b.Rows, row)
-	}
 	rows := old.Rows
+	next.Rows = next.Rows[:0]
 	for _, c := range changes {
-		for ; len(rows) > 0 && rows[0].ID <= c.ID; rows = rows[1:] {
-			if rows[0].ID != c.ID {
-				add(rows[0], &old)
-			}
+		at, found := slices.BinarySearchFunc(rows, c.ID, func(r Row, id string) int { return strings.Compare(r.ID, id) })
+		next.Rows, rows = append(next.Rows, rows[:at]...), rows[at:]
+		if found {
+			rows = rows[1:]
 		}
 		if c.of != nil {
-			add(c.Row, c.of)
+			c.Life, c.Route = placeIn(&old.Lives, c.of.Lives[c.Life]), placeIn(&old.Routes, c.of.Routes[c.Route])
+			next.Rows = append(next.Rows, c.Row)
 		}
 	}
-	for _, row := range rows {
-		add(row, &old)
+	next.Rows = append(next.Rows, rows...)
+	next.Lives = inUse(next.Lives[:0], old.Lives, next.Rows, func(r *Row) *int32 { return &r.Life })
+	next.Routes = inUse(next.Routes[:0], old.Routes, next.Rows, func(r *Row) *int32 { return &r.Route })
+	return next.Sheet(), nil
+}
+
+func placeIn[T ~string](list *[]T, item T) int32 {
+	place := slices.Index(*list, item)
+	if place < 0 {
+		place, *list = len(*list), append(*list, item)
 	}
-	return b.Sheet(), nil
+	return int32(place)
+}
+
+// inUse appends those of a list that some rows use, and gives the rows their new places.
+func inUse[T ~string](used, list []T, rows []Row, placeOf func(*Row) *int32) []T {
+	after := make([]int32, len(list))
+	for i := range rows {
+		place := placeOf(&rows[i])
+		if after[*place] == 0 {
+			used = append(used, list[*place])
+			after[*place] = int32(len(used))
+		}
+		*place = after[*place] - 1
+	}
+	return used
 }

@@ -33,6 +33,9 @@ type Table struct {
 	Routes []Route
 	Lives  []Life
 	Rows   []Row
+	// ids and ends are room for Open.
+	ids  []byte
+	ends []int
 }
 
 var errDamaged = errors.New("damaged forecast of the resolvers' keys")
@@ -71,14 +74,13 @@ func (t *Table) Open(s Sheet) error {
 	in := &reader{Rest: string(s)}
 	t.Routes = texts(in, t.Routes[:0])
 	t.Lives = texts(in, t.Lives[:0])
-	rows := in.Count()
-	ids, ends := make([]byte, 0, min(in.Uint(), uint64(rows)<<8)), make([]int, rows+2)
+	ids, ends := t.ids[:0], append(t.ends[:0], 0, 0)
 	t.Rows = t.Rows[:0]
-	for i := range rows {
+	for i := range in.Count() {
 		previous := ids[ends[i]:]
 		ids = append(ids, previous[:in.UpTo(int64(in.Uint()), len(previous))]...)
 		ids = append(ids, text(in)...)
-		ends[i+2] = len(ids)
+		ends = append(ends, len(ids))
 		flags := in.Uint()
 		row := Row{
 			Life:  int32(in.UpTo(int64(flags>>flagBits), len(t.Lives)-1)),
@@ -94,6 +96,7 @@ func (t *Table) Open(s Sheet) error {
 		return errDamaged
 	}
 	all := string(ids)
+	t.ids, t.ends = ids, ends
 	for i := range t.Rows {
 		t.Rows[i].ID = all[ends[i+1]:ends[i+2]]
 	}
@@ -102,12 +105,9 @@ func (t *Table) Open(s Sheet) error {
 
 // Sheet encodes the table. Each id is stored without the head that it shares with the one before.
 func (t *Table) Sheet() Sheet {
-	idBytes := 0
-	for i := range t.Rows {
-		idBytes += len(t.Rows[i].ID)
-	}
-	data := appendTexts(appendTexts(make([]byte, 0, 2*idBytes), t.Routes), t.Lives)
-	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(t.Rows))), uint64(idBytes))
+	const usualRowBytes = 32
+	data := appendTexts(appendTexts(make([]byte, 0, usualRowBytes*len(t.Rows)), t.Routes), t.Lives)
+	data = binary.AppendUvarint(data, uint64(len(t.Rows)))
 	previous := ""
 	for _, row := range t.Rows {
 		shared := 0
