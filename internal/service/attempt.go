@@ -88,7 +88,7 @@ func (l *Local) attempt(
 		saved, refusal = write(ctx)
 	}
 	refusal = askForChunks(refusal)
-	if !savesNothing(refusal) || errors.Is(refusal, journal.ErrWithdrawn) {
+	if !fault.IsFinal(refusal) || errors.Is(refusal, journal.ErrWithdrawn) {
 		return saved, refusal
 	}
 	saved, err = l.store.Write(ctx, withdrawal)
@@ -131,23 +131,17 @@ func RefuseUnread(ctx context.Context, s Service, requestID string, refusal erro
 
 // useUp withdraws an id, and returns the refusal unless a write with that id was saved.
 func useUp(ctx context.Context, s Service, requestID string, refusal error, saved func(run string) error) error {
-	if requestID == "" || !savesNothing(refusal) {
+	if requestID == "" || !fault.IsFinal(refusal) {
 		return refusal
 	}
 	run, err := s.Withdraw(ctx, requestID)
 	switch {
 	case err == nil:
 		return saved(run.Name)
-	case savesNothing(err):
+	case fault.IsFinal(err):
 		return refusal
 	}
 	return err
-}
-
-// savesNothing reports whether an error promises that its write was not saved. The other kinds leave that open.
-func savesNothing(err error) bool {
-	kind := fault.KindOf(err)
-	return err != nil && kind != fault.Unavailable && kind != fault.Internal
 }
 
 // aside returns a context for the writes that an attempt makes on its way, which do not answer it.

@@ -70,7 +70,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
 	if run.Actual && amend.Inputs != run.Inputs {
-		err = l.markPromises(ctx, run, c, resolvers, &amend)
+		err = l.gate().MarkPromises(ctx, run, l.forGate(ctx, c), resolvers, &amend)
 	}
 	return amend, err
 }
@@ -91,7 +91,7 @@ func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) er
 		present = max(present, observed)
 	}
 	if run.Saved > 0 {
-		present = max(present, c.before.performed(run.Saved))
+		present = max(present, c.before.plan.Steps[run.Saved-1].At)
 	}
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {

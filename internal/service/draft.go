@@ -258,6 +258,15 @@ func (l *Local) roster(ctx context.Context, d draft, seed uint64) (*population.R
 	})
 }
 
+func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, *population.Roster, error) {
+	saved, err := l.savedDraft(ctx, inputs)
+	if err != nil {
+		return saved, nil, err
+	}
+	roster, err := l.roster(ctx, saved, inputs.Seed)
+	return saved, roster, err
+}
+
 // blobs returns what must be on a majority before a command may name the draft.
 func (d draft) blobs() ([][]byte, error) {
 	encoded, err := d.plan.MarshalJSON()

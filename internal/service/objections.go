@@ -32,7 +32,7 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 		}
 		found, err := l.foundIn(ctx, run, run)
 		if err == nil {
-			found.Foreseen, err = l.foreseen(ctx, run)
+			found.Foreseen, err = l.gate().Foreseen(ctx, run)
 		}
 		if err == nil && hasFindings(run) {
 			l.sealFound(run, found)
@@ -65,7 +65,7 @@ func (l *Local) shownBefore(ctx context.Context, run journal.Run) journal.Shown 
 
 // orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.
 func orUnchecked(found journal.Found, err error) (journal.Found, error) {
-	if savesNothing(err) && !errors.Is(err, journal.ErrStale) {
+	if fault.IsFinal(err) && !errors.Is(err, journal.ErrStale) {
 		found.Unchecked, err = fault.From(err).Message, nil
 	}
 	return found, err
@@ -73,9 +73,15 @@ func orUnchecked(found journal.Found, err error) (journal.Found, error) {
 
 // foundIn looks for those that depend on the reports of judged: the run itself, or its forecast for another date.
 func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found journal.Found, err error) {
-	found.Loosened, err = l.loosened(ctx, run, judged)
+	found.Loosened, err = l.gate().Loosened(ctx, run, judged)
+	var stakes *journal.Stakes
 	if err == nil {
-		found.LostUsers, err = l.lostUsers(ctx, run, judged)
+		stakes, _, err = l.gate().StakesOf(ctx, run)
+	}
+	if err == nil && len(stakes.Falls) > 0 {
+		found.LostUsers, err = inTurn(ctx, l.turns, true, func(ctx context.Context) (*journal.LostUsers, error) {
+			return l.gate().LostUsers(ctx, stakes, judged, run.Saved)
+		})
 	}
 	if err == nil {
 		found.Review, err = l.reviewed(ctx, l, run, judged, l.reviewLogs, l.reviewJumps)

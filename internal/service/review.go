@@ -14,7 +14,7 @@ type Reviewed struct {
 	Run journal.Run
 	// Judged has the forecast: the run itself, or its branch for another date.
 	Judged journal.Run
-	// Falls names the lists from which MostUsers tells what resolvers had before amendments took some.
+	// Falls names the lists from which gate.MostUsers tells what resolvers had before amendments took some.
 	Falls []string
 }
 
@@ -28,7 +28,7 @@ func (l *Local) reviewed(
 	if !hasFindings(run) {
 		return journal.Review{}, nil
 	}
-	stakes, _, err := l.stakesOf(ctx, run)
+	stakes, _, err := l.gate().StakesOf(ctx, run)
 	if err != nil {
 		return journal.Review{}, err
 	}

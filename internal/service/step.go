@@ -137,7 +137,7 @@ func (l *Local) correct(
 	}
 	if err == nil {
 		c := change{before: before, after: d, from: run.Inputs, to: amend.Inputs, steps: run.Saved}
-		err = l.markPromises(ctx, run, c, population.Difference{}, &amend)
+		err = l.gate().MarkPromises(ctx, run, l.forGate(ctx, c), population.Difference{}, &amend)
 	}
 	if err != nil {
 		return journal.Run{}, err

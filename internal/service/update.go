@@ -24,12 +24,13 @@ type comparer func(seed uint64) (population.Difference, error)
 
 // comparer returns one that finds the difference on the run's own seed only once.
 func (l *Local) comparer(ctx context.Context, c change) comparer {
-	own := sync.OnceValues(func() (population.Difference, error) { return l.compare(ctx, c, c.from.Seed) })
+	change := l.forGate(ctx, c)
+	own := sync.OnceValues(func() (population.Difference, error) { return change.Compare(ctx, c.from.Seed) })
 	return func(seed uint64) (population.Difference, error) {
 		if seed == c.from.Seed {
 			return own()
 		}
-		return l.compare(ctx, c, seed)
+		return change.Compare(ctx, seed)
 	}
 }
 

@@ -130,6 +130,13 @@ func (e *Error) Error() string {
 // Unwrap returns what New formatted, so that errors.Is sees through an Error.
 func (e *Error) Unwrap() error { return e.cause }
 
+// IsFinal reports whether there is an error that no repeat would mend. It promises that a write was not saved, which
+// the other kinds leave open.
+func IsFinal(err error) bool {
+	kind := KindOf(err)
+	return err != nil && kind != Unavailable && kind != Internal
+}
+
 // KindOf returns the kind of err, or "" for nil. An expired or cancelled context is Unavailable.
 func KindOf(err error) Kind {
 	if err == nil {

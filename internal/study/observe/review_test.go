@@ -1,21 +1,27 @@
 package observe_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/watch"
@@ -420,5 +426,80 @@ func TestAnOldLogExcusesNoLaterLack(t *testing.T) {
 		if found := r.compare(old + june(10, "cache 1")).Signals; !found.Lags() {
 			t.Errorf("with %q, %s", old, found)
 		}
+	}
+}
+
+func TestTheGateIsClosedUntilTheReviewIsSealed(t *testing.T) {
+	r := newNamed(t, "")
+	r.save(june(10, "new 1"))
+	r.amend(service.AmendRequest{Update: csv("id,users\nnew,50000\n")})
+	run := r.Compute(t, "r")
+	withoutCoordinators := func() *service.Local {
+		return service.NewLocal(service.Config{Store: r.Store, ReviewLogs: observe.ReviewBy(
+			func(context.Context, observe.Question) (observe.Answer, error) {
+				return observe.Answer{}, fault.Unavailablef("no coordinator")
+			})})
+	}
+	step := service.StepRequest{
+		Run: "r", Step: "revoke", PerformedAt: run.Phases[3].From, Note: "done", Reason: "why not", Approval: run.Approval,
+	}
+	r.Store.Now = func() time.Time { return step.PerformedAt }
+	if _, err := withoutCoordinators().Step(t.Context(), step); fault.KindOf(err) != fault.Unavailable {
+		t.Fatalf("before the review, a step with a reason gets %v", err)
+	}
+
+	want := must.Have(r.Report(t.Context(), "r"))
+	got := must.Have(withoutCoordinators().Report(t.Context(), "r"))
+	if got.Seal != run.Approval || !slices.Equal(got.Objections, want.Objections) || !got.Signals.Lags() {
+		t.Errorf("another replica has the seal %q, and objects that %s", got.Seal, got.Objections)
+	}
+
+	r.amend(service.AmendRequest{Update: csv("id,users\nnew,60000\n")})
+	r.Compute(t, "r")
+	late := journal.Command{Run: "r", Found: &journal.SealedFound{Head: run.Head}}
+	if _, err := r.Store.Write(t.Context(), late); !errors.Is(err, journal.ErrStale) {
+		t.Errorf("a result for an earlier state gets %v", err)
+	}
+	if seal := must.Have(withoutCoordinators().Report(t.Context(), "r")).Seal; seal != "" {
+		t.Errorf("after an amendment, the report has the seal %s", seal)
+	}
+}
+
+// A countingCoordinator counts the rounds that it has the workers do, and the blobs that it reads.
+type countingCoordinator struct {
+	servicetest.Coordinator
+	rounds atomic.Int64
+	read   sync.Map
+}
+
+func (c *countingCoordinator) Round(ctx context.Context, in journal.Inputs, task *engine.Task) (*engine.Result, error) {
+	c.rounds.Add(1)
+	return c.Coordinator.Round(ctx, in, task)
+}
+
+func (c *countingCoordinator) Blob(ctx context.Context, hash string) ([]byte, error) {
+	times, _ := c.read.LoadOrStore(hash, new(atomic.Int64))
+	times.(*atomic.Int64).Add(1)
+	return c.Coordinator.Blob(ctx, hash)
+}
+
+func TestDailyNewsTakesOneRoundAndReadsEachLogOnce(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	node := &countingCoordinator{Coordinator: r.Coordinator()}
+	r.Local = service.NewLocal(service.Config{
+		Store: r.Store, Compute: node, ReviewLogs: observe.ReviewBy(observe.NewReviewer(node).Answer),
+	})
+	for date := 10; date < 14; date++ {
+		r.save(june(date, "bank 1,2", fmt.Sprint("guest", date, " 1,2")))
+		updating(fmt.Sprintf("id,learned,observed_at\nbank,K1 K2,2027-06-%d\n", date))(r)
+		r.objections()
+	}
+	for _, log := range must.Have(r.Journal(t.Context(), "r")).Logs() {
+		if times, read := node.read.Load(log.Hash); log.Covers == 0 && (!read || times.(*atomic.Int64).Load() != 1) {
+			t.Errorf("the log of %s was not read once", log.Day)
+		}
+	}
+	if rounds := node.rounds.Load(); rounds != 1 {
+		t.Errorf("it took %d rounds", rounds)
 	}
 }

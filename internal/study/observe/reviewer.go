@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/study/records"
@@ -134,7 +135,7 @@ func (r *Reviewer) begin(ctx context.Context, q Question) (*comparing, error) {
 		return nil, err
 	}
 	run := records.Choice{Run: q.Judged, Whole: q.Run}.With(job, r.node, r.node)
-	run.MostUsers, err = service.MostUsers(ctx, r.node, q.Falls)
+	run.MostUsers, err = gate.MostUsers(ctx, r.node, q.Falls)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@ package records
 import (
 	"context"
 
-	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/plan"
 )
 
@@ -28,5 +28,5 @@ func (r *Run) Terms(ctx context.Context) ([]*plan.Plan, error) {
 	if !r.Whole.Actual {
 		return nil, nil
 	}
-	return service.PlansSinceReason(ctx, r.service, r.Whole)
+	return gate.PlansSinceReason(ctx, r.service, r.Whole)
 }

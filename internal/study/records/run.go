@@ -34,7 +34,7 @@ import (
 type Run struct {
 	Choice
 	Job *engine.Job
-	// MostUsers is set for the gate, where a source counts with the users that it has lost: see service.MostUsers.
+	// MostUsers is set for the gate, where a source counts with the users that it has lost: see gate.MostUsers.
 	MostUsers map[string]int64
 
 	// blocks returns those of a phase that has a report.

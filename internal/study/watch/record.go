@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/study/watch/conform"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -42,7 +43,7 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 	r.plan, err = jobs.Plan(ctx, svc, run.Plan)
 	r.terms = []*plan.Plan{r.plan}
 	if err == nil && run.Actual {
-		r.terms, err = service.PlansSinceReason(ctx, svc, run)
+		r.terms, err = gate.PlansSinceReason(ctx, svc, run)
 	}
 	if err != nil {
 		return err

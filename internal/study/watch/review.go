@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
@@ -60,7 +61,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 		return nil
 	}
 	r := record{Run: of.Run}
-	r.terms, err = service.PlansSinceReason(ctx, svc, of.Run)
+	r.terms, err = gate.PlansSinceReason(ctx, svc, of.Run)
 	if err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func sendersOf(
 	if err != nil {
 		return nil, err
 	}
-	run.MostUsers, err = service.MostUsers(ctx, svc, of.Falls)
+	run.MostUsers, err = gate.MostUsers(ctx, svc, of.Falls)
 	if err != nil {
 		return nil, err
 	}

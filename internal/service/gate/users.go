@@ -1,4 +1,4 @@
-package service
+package gate
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 // reason only if a go would not stand with the failing and unknown resolvers at the most users that each has had.
 
 // addFalls saves the pieces of a population.Stakes on one seed.
-func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, seed uint64) error {
+func (g Gate) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, seed uint64) error {
 	const shardsInBlob = 16
 	var blobs [][]byte
 	for some := range slices.Chunk(pieces, shardsInBlob) {
@@ -28,36 +28,32 @@ func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][
 	if len(blobs) == 0 {
 		return nil
 	}
-	return l.store.PutBlobs(ctx, blobs)
+	return g.Keep(ctx, blobs)
 }
 
-// lostUsers finds a go that rests on the users which a real rollover has lost, from its current phase on.
+// LostUsers finds a go that rests on the users which a real rollover has lost, from its current phase on.
 // The reports are those of judged: the run itself, or its forecast for another date.
-func (l *Local) lostUsers(ctx context.Context, run, judged journal.Run) (*journal.LostUsers, error) {
-	stakes, _, err := l.stakesOf(ctx, run)
-	if err != nil || len(stakes.Falls) == 0 {
-		return nil, err
-	}
-	return inTurn(ctx, l.turns, true, func(ctx context.Context) (*journal.LostUsers, error) {
-		for index := range judged.AllSeeds() {
-			if lost, err := l.lostOnSeed(ctx, stakes, judged, run.Saved, index); lost != nil || err != nil {
-				return lost, err
-			}
+func (g Gate) LostUsers(ctx context.Context, stakes *journal.Stakes, judged journal.Run, current int) (
+	*journal.LostUsers, error,
+) {
+	for index := range judged.AllSeeds() {
+		if lost, err := g.lostOnSeed(ctx, stakes, judged, current, index); lost != nil || err != nil {
+			return lost, err
 		}
-		return nil, nil
-	})
+	}
+	return nil, nil
 }
 
-func (l *Local) lostOnSeed(
+func (g Gate) lostOnSeed(
 	ctx context.Context, stakes *journal.Stakes, run journal.Run, current, index int,
 ) (*journal.LostUsers, error) {
 	inputs := run.Inputs
 	inputs.Seed = run.AllSeeds()[index]
-	most, err := MostUsers(ctx, l.store, stakes.FallsOn(inputs.Seed))
+	most, err := MostUsers(ctx, g, stakes.FallsOn(inputs.Seed))
 	if err != nil || len(most) == 0 {
 		return nil, err
 	}
-	job, err := l.jobs.Get(ctx, inputs)
+	job, err := g.Job(ctx, inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -67,14 +63,14 @@ func (l *Local) lostOnSeed(
 	}
 	for phase := current; phase < len(run.Phases); phase++ {
 		sealed := run.ReportsFor(phase)[index]
-		shown, err := l.SealedReport(ctx, sealed.Report)
+		shown, err := g.SealedReport(ctx, sealed.Report)
 		if err != nil {
 			return nil, err
 		}
 		if sealed.Decision != report.Go || total <= shown.Limit.LeastMargin() {
 			continue
 		}
-		blocks, err := l.compute.Blocks(ctx, inputs, phase, sealed.Digest, sharesHashes(run, index))
+		blocks, err := g.Verdicts(ctx, run, phase, index)
 		if err != nil {
 			return nil, err
 		}

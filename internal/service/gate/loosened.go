@@ -1,4 +1,4 @@
-package service
+package gate
 
 import (
 	"context"
@@ -13,15 +13,15 @@ import (
 // Loosening a plan during a go turns no phase, but makes room for bad news that comes later. So each go is also held
 // to the terms of every plan that the run has had, until a step's reason has answered for that.
 
-// loosened lists the steps, from the current one on, whose go in judged may not stand on those terms.
-func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []string, _ error) {
-	plans, err := PlansSinceReason(ctx, l, run)
+// Loosened lists the steps, from the current one on, whose go in judged may not stand on those terms.
+func (g Gate) Loosened(ctx context.Context, run, judged journal.Run) (steps []string, _ error) {
+	plans, err := PlansSinceReason(ctx, g, run)
 	if err != nil || len(plans) == 1 {
 		return nil, err
 	}
 	for i := run.Saved; i < len(judged.Phases); i++ {
 		for _, sealed := range judged.ReportsFor(i) {
-			shown, err := l.SealedReport(ctx, sealed.Report)
+			shown, err := g.SealedReport(ctx, sealed.Report)
 			if err != nil {
 				return nil, err
 			}
@@ -35,7 +35,7 @@ func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []
 }
 
 // PlansSinceReason returns those to whose terms a real rollover is held. It begins with the present one.
-func PlansSinceReason(ctx context.Context, s Service, run journal.Run) ([]*plan.Plan, error) {
+func PlansSinceReason(ctx context.Context, s Histories, run journal.Run) ([]*plan.Plan, error) {
 	history, err := s.Journal(ctx, run.Name)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,8 @@
-package service
+package gate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,22 +10,22 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-// markPromises gives an amendment of a real rollover its stakes, and marks it if some install was still to come when
+// MarkPromises gives an amendment of a real rollover its stakes, and marks it if some install was still to come when
 // it entered the record. That may be one of its own, or one that looked past by a date which it corrects.
-func (l *Local) markPromises(
-	ctx context.Context, run journal.Run, c change, own population.Difference, amend *journal.Amend,
+func (g Gate) MarkPromises(
+	ctx context.Context, run journal.Run, c Change, own population.Difference, amend *journal.Amend,
 ) error {
-	stakes, unread, err := l.stakesOf(ctx, run)
+	stakes, unread, err := g.StakesOf(ctx, run)
 	if err != nil {
 		return err
 	}
-	lastInstall, err := l.addStakes(ctx, run, c, own, stakes)
+	lastInstall, err := g.addStakes(ctx, run, c, own, stakes)
 	if err != nil {
 		return err
 	}
-	promised, err := l.outrunsSteps(ctx, run, c, lastInstall)
+	promised, err := g.outrunsSteps(ctx, run, c, lastInstall)
 	r := review{
-		Local: l, change: c, takesBack: own.TakenBack, lastObserved: amend.LastObserved,
+		Gate: g, Change: c, takesBack: own.TakenBack, lastObserved: amend.LastObserved,
 		rosters: map[uint64]*population.Roster{},
 	}
 	for i := range slices.Backward(stakes.Installs) {
@@ -34,11 +35,14 @@ func (l *Local) markPromises(
 		lastInstall = stakes.Installs[i].At
 		promised, err = r.isPromise(ctx, &stakes.Installs[i])
 	}
-	var found phrases
+	var found []string
 	for _, seq := range unread { // What this release cannot read must not keep the run from being carried over.
-		found.add(true, "may have promised installs in entry %d, whose population cannot be compared", seq)
+		const words = "may have promised installs in entry %d, whose population cannot be compared"
+		found = append(found, fmt.Sprintf(words, seq))
 	}
-	found.add(promised, "promised installs up to %s, which nobody has seen carried out", c.after.plan.Date(lastInstall))
+	if promised {
+		found = append(found, "promised installs up to "+c.Plan.Date(lastInstall)+", which nobody has seen carried out")
+	}
 	amend.Promises, amend.Loosens = len(found) > 0, append(amend.Loosens, found...)
 	if amend.Promises { // The mark lasts for as long as they would be kept.
 		stakes.Installs = nil
@@ -49,30 +53,22 @@ func (l *Local) markPromises(
 
 // outrunsSteps reports whether an install follows the last saved step while evidence stands that came before its own
 // date. Such evidence may yet be taken back, so only a step then shows that an install is past.
-func (l *Local) outrunsSteps(ctx context.Context, run journal.Run, c change, install int64) (bool, error) {
-	performed := c.after.performed(run.Saved)
-	if drill := run.Saved > 0 && journal.IsAhead(c.after.plan.Time(performed), l.store.Now()); drill {
+func (g Gate) outrunsSteps(ctx context.Context, run journal.Run, c Change, install int64) (bool, error) {
+	performed := c.performed(run.Saved)
+	if drill := run.Saved > 0 && journal.IsAhead(c.Plan.Time(performed), g.Now()); drill {
 		return false, nil
 	}
 	if install <= performed {
 		return false, nil
 	}
-	early, err := l.foreseen(ctx, run)
+	early, err := g.Foreseen(ctx, run)
 	return early != nil, err
-}
-
-// performed returns the date of the last of the first few steps, or zero.
-func (d draft) performed(steps int) int64 {
-	if steps == 0 {
-		return 0
-	}
-	return d.plan.Steps[steps-1].At
 }
 
 // A review holds past installs against the dates that stand after a change.
 type review struct {
-	*Local
-	change
+	Gate
+	Change
 	// takesBack is set if the change takes evidence back. No other can cost an install its witness.
 	takesBack bool
 	// lastObserved is the latest date of any evidence after the change, on any seed.
@@ -83,15 +79,15 @@ type review struct {
 
 // isPromise gives the install another witness, if it needs one and there is one.
 func (r review) isPromise(ctx context.Context, install *journal.PastInstall) (_ bool, err error) {
-	p, seed := r.after.plan, install.Inputs.Seed
-	if install.At <= r.after.performed(min(install.Steps, r.steps)) || install.Witness != nil && !r.takesBack {
+	p, seed := r.Plan, install.Inputs.Seed
+	if install.At <= r.performed(min(install.Steps, r.Steps)) || install.Witness != nil && !r.takesBack {
 		return false, nil
 	}
 	if r.lastObserved.Before(p.Time(install.At)) {
 		return true, nil
 	}
 	if r.rosters[seed] == nil {
-		r.rosters[seed], err = r.roster(ctx, r.after, seed)
+		r.rosters[seed], err = r.After(seed)
 		if err != nil {
 			return false, err
 		}
@@ -104,8 +100,8 @@ func (r review) isPromise(ctx context.Context, install *journal.PastInstall) (_ 
 		}
 	}
 	then := now
-	if install.Inputs.Population != r.to.Population {
-		_, then, err = r.savedRoster(ctx, install.Inputs)
+	if install.Inputs.Population != r.To.Population {
+		_, then, err = r.Roster(ctx, install.Inputs)
 		if err != nil {
 			return false, err
 		}

@@ -1,4 +1,4 @@
-package service
+package gate
 
 import (
 	"context"
@@ -8,13 +8,9 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-// foreseen finds evidence that entered a real rollover before its own date, and that no amendment has taken back.
-func (l *Local) foreseen(ctx context.Context, run journal.Run) (*journal.Evidence, error) {
-	ledger, err := l.store.Read(ctx)
-	if err != nil {
-		return nil, err
-	}
-	arrivals, err := ledger.Arrivals(run.Name)
+// Foreseen finds evidence that entered a real rollover before its own date, and that no amendment has taken back.
+func (g Gate) Foreseen(ctx context.Context, run journal.Run) (*journal.Evidence, error) {
+	arrivals, err := g.Arrivals(ctx, run.Name)
 	// Evidence that still stands is no later than the run's latest.
 	suspect := func(a journal.Arrival) bool { return !a.Horizon.IsZero() && run.LastObserved.After(a.Horizon) }
 	if err != nil || !slices.ContainsFunc(arrivals, suspect) {
@@ -27,16 +23,16 @@ func (l *Local) foreseen(ctx context.Context, run journal.Run) (*journal.Evidenc
 				continue
 			}
 			arrival.Seed = seed
-			d, roster, err := l.savedRoster(ctx, arrival.Inputs)
+			p, roster, err := g.Roster(ctx, arrival.Inputs)
 			var found *population.Evidence
 			if err == nil && suspect(arrival) {
-				found, err = roster.ObservedAfter(ctx, arrival.Horizon.Unix()-d.plan.Start.Unix(), later)
+				found, err = roster.ObservedAfter(ctx, arrival.Horizon.Unix()-p.Start.Unix(), later)
 			}
 			switch {
 			case err != nil:
 				return nil, err
 			case found != nil:
-				return &journal.Evidence{ID: found.ID, Date: d.plan.Time(found.At)}, nil
+				return &journal.Evidence{ID: found.ID, Date: p.Time(found.At)}, nil
 			case arrival.TakesBack:
 				later = append(later, roster)
 			}
