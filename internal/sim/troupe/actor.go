@@ -155,7 +155,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 	} else if bytes > 0 {
 		p.runners, p.folded = make([]runners, 1), newFolded(actors, bytes)
 	}
-	p.stubs.frugal, p.cards.frugal = p.isTight(), p.isTight()
+	p.frugal = p.isTight()
 	p.log.Grown, p.log.Flooded = p.grown, p.flooded
 	return p
 }
@@ -223,7 +223,7 @@ func (p *part) hasMuchToDo() bool {
 	for i := range p.pagesBefore(cue.Ahead) {
 		slots := p.within(i, cue.Frontier, cue.Ahead)
 		for k := range slots {
-			work += 1 + len(slots[k].stubs)
+			work += 1 + int(slots[k].count)
 		}
 	}
 	return work*p.peers >= worthSharing

@@ -59,25 +59,25 @@ func (p *part) check() {
 
 func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 	drops := func(site int) bool { return p.shares.BandAt(site, load.OverBoth, zero).Least != load.All }
-	if len(s.stubs) == 0 || s.doubts == 0 && !slices.ContainsFunc(p.dropping, drops) {
+	if s.count == 0 || s.doubts == 0 && !slices.ContainsFunc(p.dropping, drops) {
 		return
 	}
 	leaves := p.leaves[:len(p.bounds)<<siteShift]
 	clear(leaves)
-	p.found.Scanned += len(s.stubs)
-	for from := 0; from < len(s.stubs); from += len(p.picked) {
+	p.found.Scanned += int(s.count)
+	for from := 0; from < int(s.count); from += len(p.picked) {
 		count := 0
-		for i, stub := range s.stubs[from:min(from+len(p.picked), len(s.stubs))] {
+		for i, stub := range s.stubs[from:min(from+len(p.picked), int(s.count))] {
 			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
 			count += doubts.Bit(stub.second())
 		}
 		for _, i := range p.pick(s, count) {
-			t, second := s.ticket(int(i)), s.stubs[i].second()
+			t, second := &s.tickets[i], s.stubs[i].second()
 			leaf := &leaves[uint8(t.lane())]
 			if !leaf.IsOpen() {
 				*leaf = p.shares.LeafOf(int(t.lane().Site()), t.lane().Way(), zero)
 			}
-			if !t.Has(leaf.Share(second)) && !p.isVoid(s.stubs[i], t) {
+			if !t.Has(leaf.Share(second)) && !p.isVoid(s, int(i)) {
 				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(zero + second)})
 			}
 		}

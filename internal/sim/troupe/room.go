@@ -38,7 +38,7 @@ func (p *part) mayHold() int64 {
 // growth returns how many more a full list gets room for.
 func (p *part) growth(length int) int {
 	if p.isTight() {
-		return length / 3
+		return length / 4
 	}
 	return length
 }
@@ -64,8 +64,8 @@ func (p *part) held() int64 {
 	for _, going := range p.going {
 		lines += cap(going)
 	}
-	const lineBytes, ticketBytes, stubBytes = unsafe.Sizeof(line{}), unsafe.Sizeof(ticket{}), unsafe.Sizeof(stub(0))
-	return int64(lines*int(lineBytes) + p.cards.made*int(ticketBytes) + p.stubs.made*int(stubBytes))
+	const lineBytes, ticketBytes = unsafe.Sizeof(line{}), unsafe.Sizeof(ticket{}) + unsafe.Sizeof(stub(0))
+	return int64(lines)*int64(lineBytes) + int64(p.ticketRoom)*int64(ticketBytes)
 }
 
 // keepToRoom tidies the part if it holds too much, and has grown by enough to pay for that.
@@ -83,14 +83,14 @@ func (p *part) keepToRoom() {
 }
 
 func (p *part) tidyRack() {
+	p.spareRolls, p.ticketRoom = [len(p.spareRolls)][]roll{}, 0
 	for s, zero := range p.all {
 		p.sift(s, zero)
-		if len(s.stubs)+p.growth(len(s.stubs)) < cap(s.stubs) {
-			p.fit(s, len(s.stubs)+1)
+		if room := roomFor(int(s.count)); room < len(s.stubs) {
+			s.moveTo(newRoll(room))
 		}
+		p.ticketRoom += len(s.stubs)
 	}
-	p.stubs.tidy()
-	p.cards.tidy()
 }
 
 func (p *part) tidyScript() {

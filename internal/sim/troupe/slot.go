@@ -1,9 +1,7 @@
 package troupe
 
 import (
-	"iter"
 	"math/bits"
-	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -32,49 +30,35 @@ const mostInPart = 1<<(32-load.PageBits) - 1
 func (s stub) place() int32  { return int32(s >> load.PageBits) }
 func (s stub) second() int64 { return int64(s % load.PageSeconds) }
 
+// A roll is room for some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.
+type roll struct {
+	stubs   []stub
+	tickets []ticket
+}
+
+func newRoll(room int) roll { return roll{make([]stub, room), make([]ticket, room)} }
+
 // A slot holds the tickets of one page. In a storm that may be most of them, while a round takes only a few seconds.
 // The slot is then split, and has one for each so many seconds instead.
 type slot struct {
-	// stubs is in one piece, so that the processor reads ahead in it. The tickets are on cards, which any slot can use
-	// again. Only a single card may be short. last is that of the last ticket.
-	stubs []stub
-	last  []ticket
-	split *[load.PageSeconds / splitSeconds]slot
-	// doubts is zero unless it has had any that needs a drop.
-	doubts load.Share
+	roll
+	// It has so many, of which the first have been told, and some of those withdrawn.
+	count, told, withdrawn int32
 	// swept is the round in which the void ones were last withdrawn.
 	swept uint32
-	cards [][]ticket
-	// The first so many have been told, and some of those withdrawn.
-	told, withdrawn int
+	// doubts is zero unless it has had any that needs a drop.
+	doubts load.Share
 	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
 	watched uint64
+	split   *[load.PageSeconds / splitSeconds]slot
 }
 
-const splitSeconds, onCard = 8, 1 << 8
+const splitSeconds = 8
 
-func (s *slot) ticket(i int) *ticket { return &s.cards[uint(i)/onCard][uint(i)%onCard] }
-
-func (s *slot) isFull() bool {
-	return len(s.stubs) == cap(s.stubs) || (uint(len(s.stubs))-1)%onCard+1 >= uint(len(s.last))
-}
-
-// add needs a slot that is not full, or has just been enlarged.
-func (s *slot) add(own stub, t ticket) {
-	s.last[uint(len(s.stubs))%onCard] = t
-	s.stubs = append(s.stubs, own)
-}
-
-// pieces yields those of its stubs, from one on, whose tickets are on one card, with those tickets.
-func (s *slot) pieces(from int) iter.Seq2[[]stub, []ticket] {
-	return func(yield func([]stub, []ticket) bool) {
-		for ; from < len(s.stubs); from = from | (onCard - 1) + 1 {
-			stubs := s.stubs[from:min(from|(onCard-1)+1, len(s.stubs))]
-			if !yield(stubs, s.cards[from/onCard][from%onCard:][:len(stubs)]) {
-				return
-			}
-		}
-	}
+func (s *slot) moveTo(other roll) {
+	copy(other.stubs, s.stubs[:s.count])
+	copy(other.tickets, s.tickets[:s.count])
+	s.roll = other
 }
 
 // A rack is the slots of a part.
@@ -82,54 +66,18 @@ type rack struct {
 	// slots begins with that of the page numbered firstSlot.
 	slots     []slot
 	firstSlot int64
-	// stubs and cards keep the room of those.
-	stubs lender[stub]
-	cards lender[ticket]
-}
-
-// A lender has lists made, and keeps those that are given back, unless it is frugal.
-type lender[T any] struct {
-	// spare holds them by the bits of their room, which is then a power of two. made is the room of all, spare or not.
-	spare  [32][][]T
-	made   int
+	// spareRolls holds empty ones, by their room. ticketRoom is that of all rolls, spare or not.
+	spareRolls [4 * 32][]roll
+	ticketRoom int
+	// frugal is set if it keeps no spare ones.
 	frugal bool
-}
-
-func (l *lender[T]) lend(room int) (list []T) {
-	spare := &l.spare[bits.Len(uint(room-1))]
-	if last := len(*spare) - 1; last >= 0 {
-		list, *spare = (*spare)[last], (*spare)[:last]
-		return list
-	}
-	if !l.frugal {
-		room = 1 << bits.Len(uint(room-1))
-	}
-	l.made += room
-	return make([]T, room)
-}
-
-func (l *lender[T]) takeBack(list []T) {
-	if l.frugal {
-		l.made -= cap(list)
-	} else if cap(list) > 0 {
-		spare := &l.spare[bits.Len(uint(cap(list)-1))]
-		*spare = append(*spare, list[:cap(list)])
-	}
-}
-
-// tidy lets go of those that are spare.
-func (l *lender[T]) tidy() {
-	for i, spare := range l.spare {
-		l.made, l.spare[i] = l.made-len(spare)<<i, nil
-	}
 }
 
 // pass drops the slots before a second's.
 func (r *rack) pass(frontier int64) {
 	for ; len(r.slots) > 0 && r.firstSlot < pageOf(frontier); r.firstSlot++ {
-		slots := r.whole(0)
-		for i := range slots {
-			r.free(&slots[i])
+		for _, s := range r.whole(0) {
+			r.free(s.roll)
 		}
 		r.slots[0] = slot{}
 		r.slots = r.slots[1:]
@@ -137,61 +85,37 @@ func (r *rack) pass(frontier int64) {
 	r.firstSlot = pageOf(frontier)
 }
 
-func (r *rack) free(s *slot) {
-	r.cut(s, 0)
-	r.stubs.takeBack(s.stubs)
-}
-
-// cut leaves a slot its first so many tickets.
-func (r *rack) cut(s *slot, count int) {
-	needed := (count + onCard - 1) / onCard
-	for _, card := range s.cards[needed:] {
-		r.cards.takeBack(card)
-	}
-	s.stubs, s.last = s.stubs[:count], nil
-	s.cards = slices.Delete(s.cards, needed, len(s.cards))
-	if needed > 0 {
-		s.last = s.cards[needed-1]
+func (r *rack) free(used roll) {
+	if room := len(used.stubs); r.frugal {
+		r.ticketRoom -= room
+	} else if room > 0 {
+		spare := r.sparesOf(room)
+		*spare = append(*spare, used)
 	}
 }
 
-// enlarge gives a slot room for another ticket.
-func (r *rack) enlarge(s *slot) {
-	count := len(s.stubs)
-	room := r.roomAfter(count)
-	if count == cap(s.stubs) {
-		r.fit(s, room)
-	}
-	switch {
-	case count%onCard == 0:
-		s.last = r.cards.lend(min(room, onCard))
-		s.cards = append(s.cards, s.last)
-	case count == len(s.last):
-		s.last = r.cards.lend(min(room, onCard))
-		copy(s.last, s.cards[0])
-		r.cards.takeBack(s.cards[0])
-		s.cards[0] = s.last
-	}
+// roomFor returns the least room of a roll that holds so many tickets. There are four sizes to each doubling.
+func roomFor(tickets int) int {
+	step := 1 << max(bits.Len(uint(tickets))-3, 2)
+	return (tickets + step - 1) & -step
 }
 
-// roomAfter returns what a full slot with so many tickets gets room for.
-func (r *rack) roomAfter(count int) int {
-	const least = 16
-	switch {
-	case r.cards.frugal:
-		return count + max(count/4, least)
-	case count < onCard:
-		return max(4*count, least)
-	}
-	return 2 * count
+func (r *rack) sparesOf(room int) *[]roll {
+	length := bits.Len(uint(room))
+	return &r.spareRolls[4*length+room>>(length-3)&3]
 }
 
-// fit gives a slot room for about so many stubs.
-func (r *rack) fit(s *slot, room int) {
-	stubs := r.stubs.lend(room)[:len(s.stubs)]
-	copy(stubs, s.stubs)
-	r.stubs.takeBack(s.stubs)
-	s.stubs = stubs
+// enlarge gives a slot room for so many tickets at least.
+func (r *rack) enlarge(s *slot, tickets int) {
+	room := roomFor(tickets)
+	var larger roll
+	if spare := r.sparesOf(room); len(*spare) > 0 {
+		larger, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
+	} else {
+		larger, r.ticketRoom = newRoll(room), r.ticketRoom+room
+	}
+	r.free(s.roll)
+	s.moveTo(larger)
 }
 
 // pagesBefore returns how many of its pages begin before a second.

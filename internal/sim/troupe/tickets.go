@@ -15,51 +15,59 @@ func (p *part) issue(place int32, draws []load.Draw) {
 		if s.split != nil {
 			s = &s.split[stub(d.At).second()/splitSeconds]
 		}
-		if s.isFull() {
+		if int(s.count) >= len(s.stubs) {
 			p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 		}
-		s.add(owner|stub(d.At)%load.PageSeconds, ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))})
+		s.stubs[s.count] = owner | stub(d.At)%load.PageSeconds
+		s.tickets[s.count] = ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))}
+		s.count++
 		s.doubts |= ^d.Most
 	}
 }
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
 func (p *part) makeRoom(s *slot, zero int64) {
-	if room := cap(s.stubs); len(s.stubs) == room && (room > 2*len(p.actors) || p.isTight()) {
+	const least, small = 16, 1 << 10
+	if int(s.count) > 2*len(p.actors) || p.isTight() {
 		p.sift(s, zero)
-		if 5*len(s.stubs) > 4*room { // Or it would soon be sifted again.
-			p.fit(s, p.roomAfter(room))
-		}
 	}
-	p.enlarge(s)
+	switch length, room := int(s.count), len(s.stubs); {
+	case length+p.growth(length) < room:
+	case p.isTight():
+		p.enlarge(s, length+p.growth(length)+1)
+	case room < small:
+		p.enlarge(s, max(4*room, least))
+	default:
+		p.enlarge(s, 2*room)
+	}
 }
 
-func (p *part) isVoid(own stub, t *ticket) bool {
-	return (t.stamp^stampOf(p.versions[own.place()]))>>(32-versionBits) != 0
+func (p *part) isVoid(s *slot, i int) bool {
+	return (s.tickets[i].stamp^stampOf(p.versions[s.stubs[i].place()]))>>(32-versionBits) != 0
 }
 
 // sift drops the tickets of a slot that are final, and the void ones that need no withdrawing.
 func (p *part) sift(s *slot, zero int64) {
 	kept, from := 0, p.cue.Frontier-zero
 	for i, stub := range s.stubs[:s.told] {
-		s.stubs[kept], *s.ticket(kept) = stub, *s.ticket(i)
+		s.stubs[kept], s.tickets[kept] = stub, s.tickets[i]
 		kept += oneIf(stub.second() >= from) & oneIf(stub.place() != p.nowhere)
 	}
-	p.moveUp(s, kept, from)
-	s.told, s.withdrawn = kept, 0
+	s.count = p.moveUp(s, kept, from)
+	s.told, s.withdrawn = int32(kept), 0
 }
 
-// moveUp ends a slot, from some place on, with those of its tickets that have not been told, and are neither void nor
-// before a second of the page. Nothing branches on a ticket, so the waits for their versions overlap.
-func (p *part) moveUp(s *slot, kept int, from int64) {
-	for stubs, tickets := range s.pieces(s.told) {
-		for i, stub := range stubs {
-			t := tickets[i]
-			s.stubs[kept], *s.ticket(kept) = stub, t
-			kept += oneIf(stub.second() >= from) & oneIf(!p.isVoid(stub, &t))
-		}
+// moveUp puts those tickets of a slot at some place that have not been told, and are neither void nor before a second
+// of the page. It returns where they end. Nothing branches on a ticket, so the waits for their versions overlap.
+func (p *part) moveUp(s *slot, kept int, from int64) int32 {
+	stubs, tickets := s.stubs[:s.count], s.tickets[:s.count]
+	versions := p.versions
+	for i := int(s.told); i < len(stubs); i++ {
+		stub, t := stubs[i], tickets[i]
+		stubs[kept], tickets[kept] = stub, t
+		kept += oneIf(stub.second() >= from) & oneIf((t.stamp^stampOf(versions[stub.place()]))>>(32-versionBits) == 0)
 	}
-	p.cut(s, kept)
+	return int32(kept)
 }
 
 func oneIf(so bool) (one int) {
@@ -79,7 +87,7 @@ func (p *part) siftAll() {
 func (p *part) splitCrowded() {
 	const near, crowded = load.PageSeconds / 4, 1 << 11
 	for i := 0; i < p.pagesBefore(p.cue.Ahead) && p.cue.Ahead-p.cue.Frontier <= near; i++ {
-		if s := &p.slots[i]; len(s.stubs) >= crowded {
+		if s := &p.slots[i]; s.count >= crowded {
 			p.sift(s, p.zeroOf(i))
 			p.split(s)
 		}
@@ -88,18 +96,22 @@ func (p *part) splitCrowded() {
 
 func (p *part) split(s *slot) {
 	split := new([load.PageSeconds / splitSeconds]slot)
+	for _, stub := range s.stubs[:s.count] {
+		split[stub.second()/splitSeconds].told++
+	}
 	for i := range split {
+		count := int(split[i].told)
 		split[i] = slot{swept: s.swept, doubts: s.doubts, watched: s.watched}
-	}
-	for i, stub := range s.stubs {
-		own := &split[stub.second()/splitSeconds]
-		if own.isFull() {
-			p.enlarge(own)
+		if count > 0 {
+			p.enlarge(&split[i], count+p.growth(count)/2)
 		}
-		own.add(stub, *s.ticket(i))
-		own.told += oneIf(i < s.told)
 	}
-	p.free(s)
+	for i, stub := range s.stubs[:s.count] {
+		own := &split[stub.second()/splitSeconds]
+		own.stubs[own.count], own.tickets[own.count] = stub, s.tickets[i]
+		own.count, own.told = own.count+1, own.told+int32(oneIf(i < int(s.told)))
+	}
+	p.free(s.roll)
 	*s = slot{split: split}
 }
 
@@ -118,36 +130,36 @@ func (p *part) sweepSlot(s *slot, zero int64) {
 	if s.swept < p.voided {
 		p.withdraw(s, zero)
 	}
-	if s.told < len(s.stubs) {
-		p.moveUp(s, s.told, p.cue.Frontier-zero)
-		p.tell(s, zero)
+	if s.told < s.count {
+		s.count = p.moveUp(s, int(s.told), p.cue.Frontier-zero)
+		p.tell(s, zero, s.stubs[s.told:s.count], s.tickets[s.told:s.count])
 	}
-	s.told, s.swept = len(s.stubs), p.round
+	s.told, s.swept = s.count, p.round
 	if 2*s.withdrawn > s.told {
 		p.sift(s, zero)
 	}
 }
 
 func (p *part) withdraw(s *slot, zero int64) {
-	p.found.Scanned += s.told
-	for from := 0; from < s.told; from += len(p.picked) {
+	p.found.Scanned += int(s.told)
+	for from := 0; from < int(s.told); from += len(p.picked) {
 		picked := p.pick(s, p.pickVoid(s, from))
 		for _, i := range picked {
-			t, second := s.ticket(int(i)), s.stubs[i].second()
+			t, second := &s.tickets[i], s.stubs[i].second()
 			if zero+second >= p.cue.Frontier {
 				p.sheetOf(s, zero, t.lane()).add(second, -load.Rate(t.weight))
 			}
 			s.stubs[i] = stub(p.nowhere) << load.PageBits
 			t.Band, t.weight = load.Band{Most: load.All}, 0
 		}
-		s.withdrawn += len(picked)
+		s.withdrawn += int32(len(picked))
 	}
 }
 
 // pickVoid picks those among a slot's told tickets, from some place on, and returns their number. Most slots were
 // swept in the last round, and for those a bit of each actor is enough, which stays in the processor's cache.
 func (p *part) pickVoid(s *slot, from int) (count int) {
-	stubs := s.stubs[from:min(from+len(p.picked), s.told)]
+	stubs := s.stubs[from:min(from+len(p.picked), int(s.told))]
 	if replaced := p.replaced; s.swept == p.round-1 {
 		for i, stub := range stubs {
 			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
@@ -168,19 +180,17 @@ func (p *part) pickVoid(s *slot, from int) (count int) {
 func (p *part) pick(s *slot, count int) []int32 {
 	var sum uint32
 	for _, i := range p.picked[:count] {
-		sum += s.ticket(int(i)).weight
+		sum += s.tickets[i].weight
 	}
 	p.fetched += int32(sum)
 	return p.picked[:count]
 }
 
-// tell adds the tries of those of a slot's tickets that have not been told, none of which is final.
-func (p *part) tell(s *slot, zero int64) {
-	for stubs, tickets := range s.pieces(s.told) {
-		for i, stub := range stubs {
-			t := &tickets[i]
-			p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
-		}
+// tell adds the tries of some of a slot's tickets, none of which is final.
+func (p *part) tell(s *slot, zero int64, stubs []stub, tickets []ticket) {
+	for i, stub := range stubs {
+		t := &tickets[i]
+		p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
 	}
 }
 
@@ -227,7 +237,7 @@ func (p *part) watchTickets() {
 func (p *part) watchSlot(s *slot, zero int64, sites uint64) {
 	s.watched |= sites
 	for i, stub := range s.stubs[:s.told] {
-		if t := s.ticket(i); sites>>t.lane().Site()&1 == 1 && zero+stub.second() >= p.cue.Frontier {
+		if t := &s.tickets[i]; sites>>t.lane().Site()&1 == 1 && zero+stub.second() >= p.cue.Frontier {
 			p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
 		}
 	}
