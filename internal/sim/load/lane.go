@@ -121,6 +121,13 @@ func (l *lane) page(number int64) *Page {
 	return nil
 }
 
+func (l *lane) leaf(number int64) Leaf {
+	if page := l.page(number); page != nil {
+		return Leaf{Band: l.bands[number-l.first], first: page}
+	}
+	return Leaf{Band: Band{All, All}, first: noDrops}
+}
+
 func (l *lane) nextDrop(now int64) int64 {
 	for now < keyset.Never && l.share(now) == All {
 		now = l.until(now)

@@ -11,9 +11,6 @@ type Seconds [PageSeconds / 64]uint64
 // Has reports whether one is in it.
 func (s *Seconds) Has(at int64) bool { return s[at>>6]>>(at&63)&1 == 1 }
 
-// Bit is Has as one or zero.
-func (s *Seconds) Bit(at int64) int { return int(s[at>>6] >> (at & 63) & 1) }
-
 // Add puts one in.
 func (s *Seconds) Add(at int64) { s[at>>6] |= 1 << (at & 63) }
 

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"cmp"
-
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
@@ -54,25 +52,26 @@ func (s *Shares) Page(site int, transport keyset.Transport, number int64) *Page 
 }
 
 // A Leaf is the shares of one way at a site, in one page. They are the product of two, unless the second is nil.
-type Leaf struct{ first, second *Page }
+type Leaf struct {
+	// Band holds them all.
+	Band
+	first, second *Page
+}
 
 // LeafOf returns that of a second, whatever is guessed.
 func (s *Shares) LeafOf(site int, way Way, now int64) Leaf {
-	udp, tcp := s.Page(site, keyset.UDP, now>>PageBits), s.Page(site, keyset.TCP, now>>PageBits)
+	udp, tcp := s.lanes[site][keyset.UDP].leaf(now>>PageBits), s.lanes[site][keyset.TCP].leaf(now>>PageBits)
 	switch {
-	case way == OverUDP || way == OverBoth && tcp == nil:
-		return Leaf{first: cmp.Or(udp, noDrops)}
-	case way == OverTCP || udp == nil:
-		return Leaf{first: cmp.Or(tcp, noDrops)}
+	case way == OverUDP || way == OverBoth && tcp.Least == All:
+		return udp
+	case way == OverTCP || udp.Least == All:
+		return tcp
 	}
-	return Leaf{udp, tcp}
+	return Leaf{Band{both(udp.Least, tcp.Least), both(udp.Most, tcp.Most)}, udp.first, tcp.first}
 }
 
-// IsOpen reports whether it is not the zero one.
-func (l Leaf) IsOpen() bool { return l.first != nil }
-
 // Share returns that of one of its seconds.
-func (l Leaf) Share(at int64) Share {
+func (l *Leaf) Share(at int64) Share {
 	if l.second != nil {
 		return both(l.first.share(at), l.second.share(at))
 	}

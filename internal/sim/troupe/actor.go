@@ -12,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/plan"
 )
 
 // An actor is a role, and what it means to send before its horizon.
@@ -58,8 +57,8 @@ type part struct {
 	wanted []*fastforward.Runner
 	// looked is the round's work when it last looked for an interruption.
 	looked int
-	// replaced holds those whose logs this round has replaced.
-	replaced places
+	// replaced has a one for each whose log this round has replaced.
+	replaced []uint8
 	// peers is the number of parts in its tier.
 	peers int
 	// clients holds the places of each cache's. played lists its own caches that have just been.
@@ -69,15 +68,16 @@ type part struct {
 	script
 	rack
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
-	picked       [1 << 10]int32
+	picked       [pickedAtOnce]int32
 	newlyWatched []uint64
 	// leaves holds the shares of each lane in the page that is being checked.
-	leaves [plan.MaxSites << siteShift]load.Leaf
+	leaves [mostLanes]load.Leaf
 	// spelt is room for the draws of a line.
 	spelt   []load.Draw
 	told    told
 	flipped []flip
 	found   Findings
+	sheet   sheet
 	outbox  outbox
 	bounds  []bounds
 	counter load.Count
@@ -101,6 +101,8 @@ type part struct {
 	// fetched keeps what was read only to bring it near.
 	fetched int32
 }
+
+const pickedAtOnce = 1 << 10
 
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much,
 // but where no drop is in sight, nothing is lost by more.
@@ -143,7 +145,8 @@ func newPart(t *Troupe, actors, peers int) *part {
 		script:    script{going: make([][]line, len(t.Root.Sites))},
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
-		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
+		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make([]uint8, actors+1),
+		sheet: sheet{cells: make([]load.Rate, len(t.Root.Sites)<<siteShift<<load.PageBits)},
 		peers: peers, clients: map[population.Met][]int32{},
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),

@@ -75,14 +75,14 @@ func (f *fold) most() load.Rate {
 }
 
 // foldOf returns the cells for the tickets of some way in a second's page, which are about to change.
-func (b *bounds) foldOf(at int64, way load.Way) []load.Rate {
+func (b *bounds) foldOf(at int64, way load.Way) *[load.FoldedCells]load.Rate {
 	f := &b.pages[pageOf(at)-b.first].tickets[way-1]
 	if *f == nil {
 		*f = takeSpare(&b.spareFolds, 0)
 		**f = fold{}
 	}
 	(*f).stale, b.grown = true, true
-	return (*f).cells[:]
+	return &(*f).cells
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }

@@ -6,22 +6,40 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// findDoubts lists the seconds of each page of the window in which tickets may not hold: those whose shares have been
-// revised, or have not been checked yet.
+// spots is a set of those of a page's stubs.
+type spots [1 << spotBits / load.PageSeconds]load.Seconds
+
+func (s *spots) count(of stub) int {
+	return int(s[of>>load.PageBits%stub(len(s))][of%load.PageSeconds/64] >> (of % 64) & 1)
+}
+
+// findDoubts lists the spots of each page of the window in which tickets may not hold: those whose shares have been
+// revised, or have not been checked yet. A page without any has nil.
 func (t *Troupe) findDoubts() {
 	cue, first := &t.cue, pageOf(t.cue.Frontier)
-	t.doubts = append(t.doubts[:0], make([]load.Seconds, pageOf(cue.Window-1)+1-first)...)
-	for i := range cue.Revisions {
-		if r := &cue.Revisions[i]; r.Number >= first && r.Number < first+int64(len(t.doubts)) {
-			t.doubts[r.Number-first].Join(&r.Changed)
+	t.doubts = append(t.doubts[:0], make([]*spots, pageOf(cue.Window-1)+1-first)...)
+	t.spots = slices.Grow(t.spots[:0], len(t.doubts))
+	doubt := func(page int64, site int, seconds load.Seconds) {
+		zero, own := page<<load.PageBits, &t.doubts[page-first]
+		seconds.Clear(0, max(cue.Frontier-zero, 0))
+		seconds.Clear(min(cue.Window-zero, load.PageSeconds), load.PageSeconds)
+		if *own == nil {
+			t.spots = append(t.spots, spots{})
+			*own = &t.spots[len(t.spots)-1]
+		}
+		(*own)[site%len(*own)].Join(&seconds)
+	}
+	for at := max(t.checked, cue.Frontier); at < cue.Window; at = at | (load.PageSeconds - 1) + 1 {
+		var unchecked load.Seconds
+		unchecked.Fill(at&(load.PageSeconds-1), load.PageSeconds)
+		for site := range min(len(t.calm), len(spots{})) {
+			doubt(pageOf(at), site, unchecked)
 		}
 	}
-	for i := range t.doubts {
-		zero := (first + int64(i)) << load.PageBits
-		within := func(second int64) int64 { return min(max(second-zero, 0), load.PageSeconds) }
-		t.doubts[i].Fill(within(t.checked), load.PageSeconds)
-		t.doubts[i].Clear(0, within(cue.Frontier))
-		t.doubts[i].Clear(within(cue.Window), load.PageSeconds)
+	for i := range cue.Revisions {
+		if r := &cue.Revisions[i]; r.Number >= first && r.Number < first+int64(len(t.doubts)) {
+			doubt(r.Number, r.Site, r.Changed)
+		}
 	}
 }
 
@@ -33,8 +51,8 @@ type flip struct{ place, at int32 }
 func (p *part) check() {
 	allowance := p.cue.Allowance*p.Size/p.Roster.Shards()/p.peers + 1
 	for i := 0; i < min(len(p.doubts), len(p.slots)) && p.found.Checked == p.cue.Window; i++ {
-		in, zero := &p.doubts[i], p.zeroOf(i)
-		if *in == (load.Seconds{}) {
+		in, zero := p.doubts[i], p.zeroOf(i)
+		if in == nil {
 			continue
 		}
 		if p.found.Flips >= allowance {
@@ -57,31 +75,47 @@ func (p *part) check() {
 	}
 }
 
-func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
+func (p *part) findFlips(s *slot, zero int64, doubts *spots) {
 	drops := func(site int) bool { return p.shares.BandAt(site, load.OverBoth, zero).Least != load.All }
 	if s.count == 0 || s.doubts == 0 && !slices.ContainsFunc(p.dropping, drops) {
 		return
 	}
-	leaves := p.leaves[:len(p.bounds)<<siteShift]
-	clear(leaves)
+	clear(p.leaves[:len(p.bounds)<<siteShift])
 	p.found.Scanned += int(s.count)
 	for from := 0; from < int(s.count); from += len(p.picked) {
-		count := 0
-		for i, stub := range s.stubs[from:min(from+len(p.picked), int(s.count))] {
-			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
-			count += doubts.Bit(stub.second())
-		}
-		for _, i := range p.pick(s, count) {
-			t, second := &s.tickets[i], s.stubs[i].second()
-			leaf := &leaves[uint8(t.lane())]
-			if !leaf.IsOpen() {
-				*leaf = p.shares.LeafOf(int(t.lane().Site()), t.lane().Way(), zero)
-			}
-			if !t.Has(leaf.Share(second)) && !p.isVoid(s, int(i)) {
-				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(zero + second)})
+		count := doubts.pick(s.stubs[:min(from+len(p.picked), int(s.count))], from, &p.picked)
+		for _, i := range p.picked[:p.keepUnsure(s, zero, count)] {
+			t, own := &s.tickets[i], s.stubs[i]
+			if !t.Has(p.leaves[uint8(t.lane())].Share(own.second())) && !p.isVoid(s, int(i)) {
+				p.flipped = append(p.flipped, flip{own.place(), int32(zero + own.second())})
 			}
 		}
 	}
+}
+
+// pick lists the places of the stubs that it has, from some place on, and returns their number.
+func (s *spots) pick(stubs []stub, from int, picked *[pickedAtOnce]int32) (count int) {
+	for i := max(from, 0); i < len(stubs); i++ {
+		picked[uint(count)%pickedAtOnce] = int32(i)
+		count += s.count(stubs[i])
+	}
+	return count
+}
+
+// keepUnsure leaves those of so many picked tickets that do not hold with every share of their lane in the page.
+// It returns their number. Little branches on a ticket, so the waits for those overlap.
+func (p *part) keepUnsure(s *slot, zero int64, count int) (kept int) {
+	tickets := s.tickets
+	for _, i := range p.picked[:count] {
+		t := &tickets[i]
+		leaf := &p.leaves[uint8(t.lane())]
+		if leaf.Most == 0 {
+			*leaf = p.shares.LeafOf(int(t.lane().Site()), t.lane().Way(), zero)
+		}
+		p.picked[uint(kept)%pickedAtOnce] = i
+		kept += oneIf(leaf.Least < t.Least) | oneIf(leaf.Most > t.Most)
+	}
+	return kept
 }
 
 // secondsWith returns how many of a page's first seconds it takes to have some number of its flips.
@@ -118,6 +152,3 @@ func (s places) add(place int32) bool {
 	*word |= bit
 	return fresh
 }
-
-// count returns one if it has a place, and else zero.
-func (s places) count(place int32) int { return int(s[place>>6] >> (place & 63) & 1) }

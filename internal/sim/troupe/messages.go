@@ -3,6 +3,7 @@ package troupe
 import (
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // A Cue is what every troupe of a play is told in one round.
@@ -119,6 +120,7 @@ const (
 	ebb         Figure = 1 << 9
 	periodShift        = 10
 
+	mostLanes     = plan.MaxSites << siteShift
 	longestPeriod = 1<<(32-periodShift) - 1
 )
 

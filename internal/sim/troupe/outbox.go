@@ -1,10 +1,7 @@
 package troupe
 
 import (
-	"math/bits"
-
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/plan"
 )
 
 // An outbox holds what a part will answer.
@@ -19,77 +16,26 @@ type outbox struct {
 		figure    Figure
 	}
 	used bool
-	// sheets adds up the tries of the page that begins at zero, by their lane. opened lists those that have any.
-	sheets [plan.MaxSites << siteShift]sheet
-	opened []Figure
-	zero   int32
-	// spareCells holds empty ones for a page. pages holds a list for each that has ended, and room is what is left of
-	// the piece of memory that they fill. spent holds all those pieces, and spareRoom those of earlier rounds.
-	spareCells       []*[load.PageSeconds]load.Rate
-	pages            [][]Point
-	room             []Point
-	spent, spareRoom [][]Point
+	// pages holds a list for each lane of each page that has ended. They fill pieces of memory, of which room is the
+	// rest of the last. spent holds those pieces, and spare those of earlier rounds.
+	pages        [][]Point
+	room         []Point
+	spent, spare []*[4 * load.PageSeconds]Point
 }
 
-// A sheet has a cell for each second of a page, or else those of a fold.
-type sheet struct {
-	cells   []load.Rate
-	seconds *load.Seconds
+// open returns room for the points of a lane in a page.
+func (o *outbox) open() *[load.PageSeconds]Point {
+	if len(o.room) < load.PageSeconds {
+		piece := takeSpare(&o.spare, 0)
+		o.room, o.spent = piece[:], append(o.spent, piece)
+	}
+	return (*[load.PageSeconds]Point)(o.room)
 }
 
-func (s *sheet) add(second int64, amount load.Rate) {
-	s.cells[int(second)&(len(s.cells)-1)] += amount
-	s.seconds.Add(second)
-}
-
-// open gives a lane's sheet some cells. If those are nil, it gets its own, and endPage makes points of them.
-func (o *outbox) open(lane Figure, cells []load.Rate) {
-	s := &o.sheets[uint8(lane)]
-	if cells == nil {
-		cells = takeSpare(&o.spareCells, 0)[:]
-	}
-	if s.seconds == nil {
-		s.seconds = new(load.Seconds)
-	}
-	s.cells, o.opened = cells, append(o.opened, lane)
-}
-
-// endPage closes the sheets.
-func (o *outbox) endPage() {
-	for _, lane := range o.opened {
-		s := &o.sheets[uint8(lane)]
-		if len(s.cells) == load.PageSeconds {
-			cells := (*[load.PageSeconds]load.Rate)(s.cells)
-			o.read(cells, s.seconds, Point{At: o.zero, Figure: lane})
-			o.spareCells = append(o.spareCells, cells)
-		}
-		s.cells, *s.seconds = nil, load.Seconds{}
-	}
-	o.opened = o.opened[:0]
-}
-
-// read makes a list of the points in some seconds of a page, given its first. It leaves the cells empty.
-func (o *outbox) read(cells *[load.PageSeconds]load.Rate, seconds *load.Seconds, first Point) {
-	const pagesInPiece = 4
-	if len(o.room) <= load.PageSeconds {
-		if len(o.spareRoom) == 0 {
-			o.spareRoom = append(o.spareRoom, make([]Point, pagesInPiece*load.PageSeconds))
-		}
-		last := len(o.spareRoom) - 1
-		o.room, o.spareRoom = o.spareRoom[last], o.spareRoom[:last]
-		o.spent = append(o.spent, o.room)
-	}
-	list, count := o.room, 0
-	for word, rest := range seconds {
-		for ; rest != 0; rest &= rest - 1 {
-			second := (word*64 + bits.TrailingZeros64(rest)) & (load.PageSeconds - 1)
-			list[count] = Point{cells[second], first.At + int32(second), first.Figure}
-			count += oneIf(cells[second] != 0)
-			cells[second] = 0
-		}
-	}
-	if count > 0 {
-		o.pages, o.room = append(o.pages, list[:count:count]), list[count:]
+// close is given the part of that which they take.
+func (o *outbox) close(list []Point) {
+	if len(list) > 0 {
+		o.pages, o.room = append(o.pages, list), o.room[len(list):]
 	}
 }
 
@@ -145,7 +91,7 @@ func (o *outbox) handIn(a *Answer) {
 	if len(o.bounds) > 0 {
 		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]
 	}
-	o.spareRoom, o.spent = append(o.spareRoom, o.spent...), o.spent[:0]
+	o.spare, o.spent = append(o.spare, o.spent...), o.spent[:0]
 	o.pages, o.room = o.pages[:0], nil
 	o.used = false
 }

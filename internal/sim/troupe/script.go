@@ -60,7 +60,7 @@ type script struct {
 // replaceLog gives an actor the part's, which ends at a horizon.
 func (p *part) replaceLog(place int32, horizon int64) {
 	p.versions[place], p.voided = p.round, p.round
-	p.replaced.add(place)
+	p.replaced[place] = 1
 	if p.told.latest[place] != 0 {
 		p.withdrawLines([]cued{{place, true}})
 	}

@@ -22,12 +22,20 @@ func stampOf(version uint32) uint32 { return version << (32 - versionBits) }
 
 func (t *ticket) lane() Figure { return Figure(uint8(t.stamp)) }
 
-// A stub is all that most rounds read of a ticket: its actor's place, above its second in the page.
+// A stub is all that most rounds read of a ticket: its actor's place, the last bits of its site, and its second in the
+// page. The last two are its spot.
 type stub uint32
 
-const mostInPart = 1<<(32-load.PageBits) - 1
+const (
+	spotBits   = 3 + load.PageBits
+	mostInPart = 1<<(32-spotBits) - 1
+)
 
-func (s stub) place() int32  { return int32(s >> load.PageBits) }
+func spotOf(site uint8, second int32) stub {
+	return (stub(site)<<load.PageBits | stub(second)%load.PageSeconds) % (1 << spotBits)
+}
+
+func (s stub) place() int32  { return int32(s >> spotBits) }
 func (s stub) second() int64 { return int64(s % load.PageSeconds) }
 
 // A roll is room for some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.
@@ -49,6 +57,7 @@ type slot struct {
 	// doubts is zero unless it has had any that needs a drop.
 	doubts load.Share
 	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
+	// Only the slot of a whole page has any.
 	watched uint64
 	split   *[load.PageSeconds / splitSeconds]slot
 }

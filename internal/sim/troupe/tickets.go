@@ -8,21 +8,35 @@ import (
 
 // issue makes tickets of an actor's draws.
 func (p *part) issue(place int32, draws []load.Draw) {
-	owner, stamp := stub(place)<<load.PageBits, stampOf(p.versions[place])
-	for i := range draws {
-		d := &draws[i]
-		s := p.slotOf(pageOf(int64(d.At)))
+	owner, stamp := stub(place)<<spotBits, stampOf(p.versions[place])
+	for len(draws) > 0 {
+		at := draws[0].At
+		s, together := p.slotOf(pageOf(int64(at))), int32(load.PageSeconds)
 		if s.split != nil {
-			s = &s.split[stub(d.At).second()/splitSeconds]
+			s, together = &s.split[stub(at).second()/splitSeconds], splitSeconds
 		}
 		if int(s.count) >= len(s.stubs) {
-			p.makeRoom(s, int64(d.At)&-load.PageSeconds)
+			p.makeRoom(s, int64(at)&-load.PageSeconds)
 		}
-		s.stubs[s.count] = owner | stub(d.At)%load.PageSeconds
-		s.tickets[s.count] = ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))}
-		s.count++
+		draws = s.fill(draws, together, owner, stamp)
+	}
+}
+
+// fill takes the first of some draws, and those that follow it in the same stretch of so many seconds, as far as there
+// is room. It returns the rest.
+func (s *slot) fill(draws []load.Draw, together int32, owner stub, stamp uint32) []load.Draw {
+	stubs := s.stubs[s.count:]
+	stubs = stubs[:min(len(stubs), len(draws))]
+	tickets, own := s.tickets[s.count:][:len(stubs)], draws[:len(stubs)]
+	first, i := own[0].At, 0
+	for ; i < len(stubs) && uint32(own[i].At^first) < uint32(together); i++ {
+		d := &own[i]
+		stubs[i] = owner | spotOf(d.Site, d.At)
+		tickets[i] = ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))}
 		s.doubts |= ^d.Most
 	}
+	s.count += int32(i)
+	return draws[i:]
 }
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
@@ -43,31 +57,30 @@ func (p *part) makeRoom(s *slot, zero int64) {
 }
 
 func (p *part) isVoid(s *slot, i int) bool {
-	return (s.tickets[i].stamp^stampOf(p.versions[s.stubs[i].place()]))>>(32-versionBits) != 0
+	return s.tickets[i].isVoid(p.versions[s.stubs[i].place()])
+}
+
+func (t *ticket) isVoid(version uint32) bool {
+	return (t.stamp^stampOf(version))>>(32-versionBits) != 0
 }
 
 // sift drops the tickets of a slot that are final, and the void ones that need no withdrawing.
+// Nothing branches on a ticket, so the waits for their versions overlap.
 func (p *part) sift(s *slot, zero int64) {
+	stubs, tickets := s.stubs[:s.count], s.tickets[:s.count]
 	kept, from := 0, p.cue.Frontier-zero
-	for i, stub := range s.stubs[:s.told] {
-		s.stubs[kept], s.tickets[kept] = stub, s.tickets[i]
+	for i, stub := range stubs[:s.told] {
+		stubs[kept], tickets[kept] = stub, tickets[i]
 		kept += oneIf(stub.second() >= from) & oneIf(stub.place() != p.nowhere)
 	}
-	s.count = p.moveUp(s, kept, from)
-	s.told, s.withdrawn = int32(kept), 0
-}
-
-// moveUp puts those tickets of a slot at some place that have not been told, and are neither void nor before a second
-// of the page. It returns where they end. Nothing branches on a ticket, so the waits for their versions overlap.
-func (p *part) moveUp(s *slot, kept int, from int64) int32 {
-	stubs, tickets := s.stubs[:s.count], s.tickets[:s.count]
-	versions := p.versions
+	told := kept
 	for i := int(s.told); i < len(stubs); i++ {
 		stub, t := stubs[i], tickets[i]
 		stubs[kept], tickets[kept] = stub, t
-		kept += oneIf(stub.second() >= from) & oneIf((t.stamp^stampOf(versions[stub.place()]))>>(32-versionBits) == 0)
+		kept += oneIf(stub.second() >= from) & oneIf(!t.isVoid(p.versions[stub.place()]))
 	}
-	return int32(kept)
+	s.count, s.told = int32(kept), int32(told)
+	s.withdrawn = 0
 }
 
 func oneIf(so bool) (one int) {
@@ -101,7 +114,7 @@ func (p *part) split(s *slot) {
 	}
 	for i := range split {
 		count := int(split[i].told)
-		split[i] = slot{swept: s.swept, doubts: s.doubts, watched: s.watched}
+		split[i] = slot{swept: s.swept, doubts: s.doubts}
 		if count > 0 {
 			p.enlarge(&split[i], count+p.growth(count)/2)
 		}
@@ -112,7 +125,7 @@ func (p *part) split(s *slot) {
 		own.count, own.told = own.count+1, own.told+int32(oneIf(i < int(s.told)))
 	}
 	p.free(s.roll)
-	*s = slot{split: split}
+	*s = slot{split: split, watched: s.watched}
 }
 
 // sweep withdraws the void tickets before Ahead, and tells the new ones.
@@ -122,7 +135,7 @@ func (p *part) sweep() {
 		for k := range slots {
 			p.sweepSlot(&slots[k], zero)
 		}
-		p.outbox.endPage()
+		p.endPage(i)
 	}
 }
 
@@ -131,8 +144,7 @@ func (p *part) sweepSlot(s *slot, zero int64) {
 		p.withdraw(s, zero)
 	}
 	if s.told < s.count {
-		s.count = p.moveUp(s, int(s.told), p.cue.Frontier-zero)
-		p.tell(s, zero, s.stubs[s.told:s.count], s.tickets[s.told:s.count])
+		p.tell(s, zero)
 	}
 	s.told, s.swept = s.count, p.round
 	if 2*s.withdrawn > s.told {
@@ -145,33 +157,33 @@ func (p *part) withdraw(s *slot, zero int64) {
 	for from := 0; from < int(s.told); from += len(p.picked) {
 		picked := p.pick(s, p.pickVoid(s, from))
 		for _, i := range picked {
-			t, second := &s.tickets[i], s.stubs[i].second()
-			if zero+second >= p.cue.Frontier {
-				p.sheetOf(s, zero, t.lane()).add(second, -load.Rate(t.weight))
+			if t, second := &s.tickets[i], s.stubs[i].second(); zero+second >= p.cue.Frontier {
+				p.sheet.add(t.lane(), second, -load.Rate(t.weight))
 			}
-			s.stubs[i] = stub(p.nowhere) << load.PageBits
-			t.Band, t.weight = load.Band{Most: load.All}, 0
+			s.stubs[i] = stub(p.nowhere) << spotBits
 		}
 		s.withdrawn += int32(len(picked))
 	}
 }
 
 // pickVoid picks those among a slot's told tickets, from some place on, and returns their number. Most slots were
-// swept in the last round, and for those a bit of each actor is enough, which stays in the processor's cache.
+// swept in the last round, and have few. So it first looks at several at once.
 func (p *part) pickVoid(s *slot, from int) (count int) {
-	stubs := s.stubs[from:min(from+len(p.picked), int(s.told))]
-	if replaced := p.replaced; s.swept == p.round-1 {
-		for i, stub := range stubs {
-			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
-			count += replaced.count(stub.place())
+	stubs, replaced := s.stubs[:min(from+len(p.picked), int(s.told))], p.replaced
+	for s.swept == p.round-1 && from+8 <= len(stubs) {
+		some := (*[8]stub)(stubs[from:])
+		if replaced[some[0].place()]|replaced[some[1].place()]|replaced[some[2].place()]|replaced[some[3].place()]|
+			replaced[some[4].place()]|replaced[some[5].place()]|replaced[some[6].place()]|replaced[some[7].place()] != 0 {
+			for i, stub := range some {
+				p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
+				count += int(replaced[stub.place()])
+			}
 		}
-		return count
+		from += len(some)
 	}
-	for i, stub := range stubs {
-		if p.versions[stub.place()] > s.swept {
-			p.picked[count] = int32(from + i)
-			count++
-		}
+	for ; from < len(stubs); from++ {
+		p.picked[uint(count)%uint(len(p.picked))] = int32(from)
+		count += oneIf(p.versions[stubs[from].place()] > s.swept)
 	}
 	return count
 }
@@ -186,29 +198,29 @@ func (p *part) pick(s *slot, count int) []int32 {
 	return p.picked[:count]
 }
 
-// tell adds the tries of some of a slot's tickets, none of which is final.
-func (p *part) tell(s *slot, zero int64, stubs []stub, tickets []ticket) {
-	for i, stub := range stubs {
-		t := &tickets[i]
-		p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
+// tell adds the tries of those of a slot's tickets that have not been told. The void and the final ones count as
+// withdrawn.
+func (p *part) tell(s *slot, zero int64) {
+	stubs, tickets := s.stubs[s.told:s.count], s.tickets[s.told:s.count]
+	versions, from := p.versions, p.cue.Frontier-zero
+	for i, own := range stubs {
+		if t := &tickets[i]; own.second() >= from && !t.isVoid(versions[own.place()]) {
+			p.sheet.add(t.lane(), own.second(), load.Rate(t.weight))
+		} else {
+			stubs[i] = stub(p.nowhere) << spotBits
+			s.withdrawn++
+		}
 	}
 }
 
-// sheetOf returns where the tries of a lane go in a slot's page, which is the one at hand.
-func (p *part) sheetOf(s *slot, zero int64, lane Figure) *sheet {
-	sheet := &p.outbox.sheets[uint8(lane)]
-	if sheet.cells == nil {
-		p.openSheet(s, zero, lane)
-	}
-	return sheet
-}
-
-func (p *part) openSheet(s *slot, zero int64, lane Figure) {
-	p.outbox.zero = int32(zero)
-	if s.watched>>lane.Site()&1 == 1 {
-		p.outbox.open(lane, nil)
-	} else {
-		p.outbox.open(lane, p.bounds[lane.Site()].foldOf(zero, lane.Way()))
+// endPage empties the sheet, which is of the page at some place.
+func (p *part) endPage(place int) {
+	for lane := range p.sheet.lanes {
+		if p.slots[place].watched>>lane.Site()&1 == 1 {
+			p.outbox.close(p.sheet.read(lane, int32(p.zeroOf(place)), p.outbox.open()))
+		} else {
+			p.sheet.fold(lane, p.bounds[lane.Site()].foldOf(p.zeroOf(place), lane.Way()))
+		}
 	}
 }
 
@@ -225,20 +237,19 @@ func (p *part) watchTickets() {
 		}
 	}
 	for i, sites := range p.newlyWatched {
-		p.slotOf(p.firstSlot + int64(i))
+		p.slotOf(p.firstSlot + int64(i)).watched |= sites
 		slots := p.whole(i)
 		for k := 0; k < len(slots) && sites != 0; k++ {
-			p.watchSlot(&slots[k], p.zeroOf(i), sites)
+			p.watchSlot(&slots[k], p.cue.Frontier-p.zeroOf(i), sites)
 		}
-		p.outbox.endPage()
+		p.endPage(i)
 	}
 }
 
-func (p *part) watchSlot(s *slot, zero int64, sites uint64) {
-	s.watched |= sites
+func (p *part) watchSlot(s *slot, from int64, sites uint64) {
 	for i, stub := range s.stubs[:s.told] {
-		if t := &s.tickets[i]; sites>>t.lane().Site()&1 == 1 && zero+stub.second() >= p.cue.Frontier {
-			p.sheetOf(s, zero, t.lane()).add(stub.second(), load.Rate(t.weight))
+		if t := &s.tickets[i]; sites>>t.lane().Site()&1 == 1 && stub.second() >= from && stub.place() != p.nowhere {
+			p.sheet.add(t.lane(), stub.second(), load.Rate(t.weight))
 		}
 	}
 }

@@ -61,9 +61,10 @@ type Troupe struct {
 	dropping []int
 	// Short lines that begin before spellsUntil become tickets at once, even if they are not watched.
 	spellsUntil int64
-	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
+	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts, and points into spots.
 	checked int64
-	doubts  []load.Seconds
+	doubts  []*spots
+	spots   []spots
 }
 
 // New casts a troupe.

@@ -1,0 +1,60 @@
+package troupe
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// A sheet adds up the tries of the page at hand, by their lane and second.
+type sheet struct {
+	cells []load.Rate
+	// written has a bit for each cell that may have any, and used is set for each such lane.
+	written [mostLanes * load.PageSeconds / 64]uint64
+	used    [mostLanes]bool
+}
+
+func (s *sheet) add(lane Figure, second int64, amount load.Rate) {
+	cell := uint(uint8(lane))<<load.PageBits | uint(second)%load.PageSeconds
+	s.cells[cell] += amount
+	s.written[cell/64] |= 1 << (cell % 64)
+	s.used[uint8(lane)] = true
+}
+
+// lanes yields those that are used. Each must then be read or folded.
+func (s *sheet) lanes(yield func(Figure) bool) {
+	for lane, used := range s.used[:len(s.cells)>>load.PageBits] {
+		if used && !yield(Figure(lane)) {
+			return
+		}
+	}
+}
+
+// take goes through the seconds of a lane that are written, and leaves it empty.
+func (s *sheet) take(lane Figure, each func(second int, amount load.Rate)) {
+	cells := (*[load.PageSeconds]load.Rate)(s.cells[lane<<load.PageBits:])
+	written := (*load.Seconds)(s.written[lane<<load.PageBits/64:])
+	for word, rest := range written {
+		for ; rest != 0; rest &= rest - 1 {
+			second := (word*64 + bits.TrailingZeros64(rest)) & (load.PageSeconds - 1)
+			each(second, cells[second])
+			cells[second] = 0
+		}
+	}
+	*written, s.used[lane] = load.Seconds{}, false
+}
+
+// read takes a lane of a page that begins at some second, and returns its points, for which it is given room.
+func (s *sheet) read(lane Figure, zero int32, room *[load.PageSeconds]Point) []Point {
+	var count uint
+	s.take(lane, func(second int, amount load.Rate) {
+		room[count%load.PageSeconds] = Point{amount, zero + int32(second), lane}
+		count += uint(oneIf(amount != 0))
+	})
+	return room[:count:count]
+}
+
+// fold takes a lane, and adds it to some cells by the last bits of its seconds.
+func (s *sheet) fold(lane Figure, cells *[load.FoldedCells]load.Rate) {
+	s.take(lane, func(second int, amount load.Rate) { cells[second&(load.FoldedCells-1)] += amount })
+}
