@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/internal/sim/verdictblock"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -27,8 +28,8 @@ type shardRecords struct {
 	accounts [population.MaxBehaviours]resolver.Account
 	row      []verdict.Record
 
-	// order is room for lineUp, and who holds what identify needs of each resolver.
-	order          []int
+	lineup fastforward.Lineup
+	// who holds what identify needs of each resolver.
 	who            []who
 	names, scratch []byte
 }
@@ -62,6 +63,16 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 	}
 	s.identify(shard)
 	return nil
+}
+
+// lineUp returns the places of a shard's resolvers, in the order in which to play them.
+func (s *shardRecords) lineUp(shard *population.Shard) []int {
+	overloaded := s.player.Scene.Shares.NextDropAnywhere(keyset.Always) != keyset.Never
+	for i := range shard.Len() {
+		shard.DrawIf(i, &s.drawn, func() bool { return false })
+		s.lineup.Add(s.job.root, &s.drawn, overloaded)
+	}
+	return s.lineup.Take()
 }
 
 // judge gives the row the records of the resolver at hand.

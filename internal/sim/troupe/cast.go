@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"context"
+	"slices"
 	"unsafe"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -45,28 +46,14 @@ type role struct {
 	silent    bool
 }
 
-// A call is the roles of one shard, or of one tier of caches.
+// A call is the roles of one shard, and the caches that they ask.
 type call struct {
-	roles []role
-	// uses is in the order of the roles.
-	uses    []use
+	roles   []role
+	caches  []population.Met
 	unknown load.Rate
 }
 
-// A use pairs the place of a role with one of its caches.
-type use struct {
-	place int32
-	cache population.Met
-}
-
 func (r *role) met() population.Met { return population.Met{Index: r.index, Behaviour: r.behaviour} }
-
-func (c *call) add(r role, b *population.Behaviour) {
-	for i := range b.Upstreams {
-		c.uses = append(c.uses, use{int32(len(c.roles)), b.Met(i)})
-	}
-	c.roles = append(c.roles, r)
-}
 
 func (t *Troupe) enrol(ctx context.Context) error {
 	calls := make([]call, len(t.Portions))
@@ -75,21 +62,23 @@ func (t *Troupe) enrol(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var caches []call
+	var caches, others [][]role
 	t.caches = map[population.Met]*cache{}
 	for _, c := range calls {
 		t.unknown, t.count = t.unknown+c.unknown, t.count+len(c.roles)
-		for _, use := range c.uses {
-			if err := t.callCache(use.cache, &caches); err != nil {
+		others = append(others, c.roles)
+		for _, met := range c.caches {
+			if err := t.callCache(met, &caches); err != nil {
 				return err
 			}
 		}
 	}
-	return memory.Allocate(ctx, int64(t.count)*(int64(unsafe.Sizeof(actor{}))+t.runnerBytes()), func() {
+	bytes := int64(t.count) * (int64(unsafe.Sizeof(actor{})) + t.runnerBytes())
+	return memory.Allocate(ctx, bytes, func() {
 		for depth := range caches {
 			t.deal(caches[depth : depth+1])
 		}
-		t.deal(calls)
+		t.deal(others)
 	})
 }
 
@@ -100,7 +89,10 @@ func (t *Troupe) callPortion(portion Portion, c *call) error {
 	}
 	t.shards[portion.Shard] = shard
 	var drawn population.Resolver
-	for i := shard.Len() * portion.From / len(t.shards); i < shard.Len()*portion.To/len(t.shards); i++ {
+	var lineup fastforward.Lineup
+	from, to := shard.Len()*portion.From/len(t.shards), shard.Len()*portion.To/len(t.shards)
+	roles := make([]role, 0, to-from)
+	for i := from; i < to; i++ {
 		shard.DrawIf(i, &drawn, func() bool { return false })
 		if len(drawn.Behaviours) == 0 && t.Lottery.Most {
 			c.unknown += resolver.MostOfUnknown(drawn.Users)
@@ -111,16 +103,25 @@ func (t *Troupe) callPortion(portion Portion, c *call) error {
 			if err != nil {
 				return err
 			}
-			if loads && t.Lottery.Counts(k, len(drawn.Behaviours)) {
-				c.add(role{key: drawn.Key, index: int32(shard.First + i), behaviour: uint8(k)}, b)
+			if !loads || !t.Lottery.Counts(k, len(drawn.Behaviours)) {
+				continue
+			}
+			roles = append(roles, role{key: drawn.Key, index: int32(shard.First + i), behaviour: uint8(k)})
+			lineup.Add(t.Root, &drawn, true)
+			for upstream := range b.Upstreams {
+				c.caches = append(c.caches, b.Met(upstream))
 			}
 		}
+	}
+	c.roles = make([]role, len(roles))
+	for i, place := range lineup.Take() {
+		c.roles[i] = roles[place]
 	}
 	return nil
 }
 
-// callCache adds a cache and those above it to the calls of their depths.
-func (t *Troupe) callCache(met population.Met, byDepth *[]call) error {
+// callCache adds a cache and those above it to the roles of their depths.
+func (t *Troupe) callCache(met population.Met, byDepth *[][]role) error {
 	if _, known := t.caches[met]; known {
 		return nil
 	}
@@ -135,10 +136,10 @@ func (t *Troupe) callCache(met population.Met, byDepth *[]call) error {
 		return err
 	}
 	for len(*byDepth) <= depth {
-		*byDepth = append(*byDepth, call{})
+		*byDepth = append(*byDepth, nil)
 	}
 	t.caches[met] = &cache{Cache: t.scene.Keep(met), met: met}
-	(*byDepth)[depth].add(role{key: drawn.Key, index: met.Index, behaviour: met.Behaviour, silent: true}, b)
+	(*byDepth)[depth] = append((*byDepth)[depth], role{drawn.Key, met.Index, met.Behaviour, true})
 	for i := range b.Upstreams {
 		if err := t.callCache(b.Met(i), byDepth); err != nil {
 			return err
@@ -151,30 +152,25 @@ func (t *Troupe) callCache(met population.Met, byDepth *[]call) error {
 const neighbours = 16
 
 // deal makes a tier.
-func (t *Troupe) deal(calls []call) {
+func (t *Troupe) deal(lists [][]role) {
 	const fewestInPart = 1 << 10
+	var hands [][]role
 	count := 0
-	for _, c := range calls {
-		count += len(c.roles)
+	for _, roles := range lists {
+		hands, count = slices.AppendSeq(hands, slices.Chunk(roles, neighbours)), count+len(roles)
 	}
-	tier := make([]*part, min(count/fewestInPart+1, max(t.Threads, 2*count/mostInPart+1)))
+	tier := make([]*part, max(min(count/fewestInPart+1, t.Threads), neighbours*len(hands)/(mostInPart-neighbours)+1))
 	parallel.For(len(tier), func(number int) {
-		part, place := newPart(t, count/len(tier)+neighbours, len(tier)), 0
-		for _, c := range calls {
-			for i, r := range c.roles {
-				own := (place+i)/neighbours%len(tier) == number
-				for ; len(c.uses) > 0 && c.uses[0].place == int32(i); c.uses = c.uses[1:] {
-					if met := c.uses[0].cache; own {
-						part.clients[met] = append(part.clients[met], int32(len(part.actors)))
-					}
-				}
-				if own {
-					part.add(r)
-				}
-			}
-			place += len(c.roles)
+		actors := 0
+		for i := number; i < len(hands); i += len(tier) {
+			actors += len(hands[i])
 		}
-		tier[number] = part
+		tier[number] = newPart(t, actors, len(tier))
+		for i := number; i < len(hands); i += len(tier) {
+			for _, r := range hands[i] {
+				tier[number].add(r)
+			}
+		}
 	})
 	t.tiers = append(t.tiers, tier)
 }

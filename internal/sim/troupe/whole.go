@@ -28,6 +28,10 @@ func (p *part) play(place int32) error {
 	if err != nil {
 		return err
 	}
+	for i := 0; i < len(player.Caches()) && a.plays == 0; i++ {
+		met := player.Caches()[i]
+		p.clients[met] = append(p.clients[met], place)
+	}
 	a.plays++
 	if p.runners == nil && !a.silent && p.isFull() {
 		own.horizon = min(own.horizon, p.endOfRation())
