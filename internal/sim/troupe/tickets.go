@@ -172,8 +172,8 @@ func (p *part) pickVoid(s *slot, from int) (count int) {
 	stubs, replaced := s.stubs[:min(from+len(p.picked), int(s.told))], p.replaced
 	for s.swept == p.round-1 && from+8 <= len(stubs) {
 		some := (*[8]stub)(stubs[from:])
-		if replaced[some[0].place()]|replaced[some[1].place()]|replaced[some[2].place()]|replaced[some[3].place()]|
-			replaced[some[4].place()]|replaced[some[5].place()]|replaced[some[6].place()]|replaced[some[7].place()] != 0 {
+		one := func(i int) uint8 { return replaced[some[i].place()] }
+		if one(0)|one(1)|one(2)|one(3)|one(4)|one(5)|one(6)|one(7) != 0 {
 			for i, stub := range some {
 				p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
 				count += int(replaced[stub.place()])
