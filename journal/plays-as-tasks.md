@@ -9,7 +9,7 @@ At 2c2f673d the leader conducted every play, held a `go`'s lotteries in turn, an
 - **A `Play` is task, checkpoint and result in one type.** It holds the lottery, where sites may be short, the census's terms, the first phase that is no go, and a *leg* for each phase so far. `Job.Conduct` takes any `Play` to its end, in any process.
 - **Each leg goes on a shelf** under the hash of its phase's key and of what the play was given up to that phase. The census goes there too. A lost leader's successor and an amended plan take the same path: they rehearse from the top, and find the work done. That deleted the checkpoint's own record of trials and findings.
 - **Errands** are rounds with positions of their own: the poll, the largest stakes, other lots, other hours and denials. They travel as any task does, so the cluster needed no change for them.
-- **Early plays.** With idle threads, up to three further lotteries begin beside the records' play, on a guess. A leg is used only if its key is the one that the real order has.
+- **Early plays.** With idle threads, further lotteries begin on a guess: that with the most load beside the records' play, and two more after it. Beginning all three at once [starved the first](scheduler-on-machines.md). A leg is used only if its key is the one that the real order has.
 
 Two things kept a leg from being a function of its key.
 

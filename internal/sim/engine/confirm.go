@@ -39,11 +39,10 @@ type confirmation struct {
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
 	calmUntil int64
-	early     map[int]*earlyPlay
 }
 
-func (r *Rehearsal) confirm(ctx context.Context, s *solution, phases []report.Phase, early map[int]*earlyPlay) error {
-	c := confirmation{Rehearsal: r, solved: s, phases: phases, calmUntil: keyset.Always, early: early}
+func (r *Rehearsal) confirm(ctx context.Context, s *solution, phases []report.Phase) error {
+	c := confirmation{Rehearsal: r, solved: s, phases: phases, calmUntil: keyset.Always}
 	for i := max(slices.Index(s.shortOfMost(), true)-1, 0); i < len(phases); i++ {
 		if p := &phases[i]; p.Decision == report.Go {
 			if p.Played == nil {

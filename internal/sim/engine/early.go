@@ -9,7 +9,7 @@ import (
 )
 
 // Which further lotteries a rehearsal needs, and through which phase, is known only once its records are. With threads
-// to spare, the first few begin beside the records' play, on a guess. Only legs that turn out to be right are used.
+// to spare, the first few begin sooner, on a guess. Only legs that turn out to be right are used.
 
 // mostEarly is how many a thin margin calls for at least.
 const mostEarly = 3
@@ -22,33 +22,50 @@ type earlyPlay struct {
 	stop  context.CancelFunc
 }
 
-// beginEarly starts some, by their numbers. dismiss ends them, and waits for that.
-func (r *Rehearsal) beginEarly(ctx context.Context, s *solution) (plays map[int]*earlyPlay, dismiss func()) {
-	group := parallel.NewGroup()
-	ctx, cancel := context.WithCancel(ctx)
-	plays = map[int]*earlyPlay{}
-	if r.Job.plan.Limits != nil && slices.Min(s.Census.MostFrom) != keyset.Never {
-		calmUntil := int64(keyset.Always)
-		for i := range min(r.abreast(false)-1, mostEarly) {
-			number := 1 + i
-			e := &earlyPlay{guess: r.further(s, number, r.Job.Phases(), calmUntil), news: newBulletin()}
-			calmUntil = slices.Min(s.Census.ShortFrom)
-			e.over, e.stop = context.WithCancel(ctx)
-			plays[number] = e
-			group.Go(func() error {
-				defer e.stop()
-				p, err := r.hold(e.over, e.guess, func(_ context.Context, p *Play) { e.news.post(p) }, nil)
-				if err == nil {
-					e.news.post(p)
-				}
-				return err
-			})
+// earlyPlays holds a rehearsal's, from the first further lottery on.
+type earlyPlays struct {
+	plays []*earlyPlay
+	group parallel.Group
+}
+
+// beginEarly starts those up to a number, as far as there are threads for them.
+func (r *Rehearsal) beginEarly(ctx context.Context, s *solution, through int) {
+	if r.Job.plan.Limits == nil || slices.Min(s.Census.MostFrom) == keyset.Never {
+		return
+	}
+	for through = min(through, r.abreast(false)-1); len(r.early.plays) < through; {
+		number, calmUntil := 1+len(r.early.plays), slices.Min(s.Census.ShortFrom)
+		if number == 1 {
+			calmUntil = keyset.Always
 		}
+		e := &earlyPlay{guess: r.further(s, number, r.Job.Phases(), calmUntil), news: newBulletin()}
+		e.over, e.stop = context.WithCancel(ctx)
+		r.early.plays = append(r.early.plays, e)
+		r.early.group.Go(func() error {
+			defer e.stop()
+			p, err := r.hold(e.over, e.guess, func(_ context.Context, p *Play) { e.news.post(p) }, nil)
+			if err == nil {
+				e.news.post(p)
+			}
+			return err
+		})
 	}
-	return plays, func() {
-		cancel()
-		_ = group.Wait() // Whoever needed such a play has held it again, and met any error.
+}
+
+// of returns the guess for a lottery, or nil.
+func (e *earlyPlays) of(number int) *earlyPlay {
+	if number > len(e.plays) {
+		return nil
 	}
+	return e.plays[number-1]
+}
+
+// dismiss ends them all, and waits for that.
+func (e *earlyPlays) dismiss() {
+	for _, p := range e.plays {
+		p.stop()
+	}
+	_ = e.group.Wait() // Whoever needed such a play has held it again, and met any error.
 }
 
 // catchUp returns a play as far as a guess has it right, and stops the guess. That may be nil.

@@ -55,7 +55,7 @@ const worthWaiting = worthDismissing / 4
 func (c *confirmation) playNext(ctx context.Context, last *trial) ([]further, error) {
 	first, count := last.report.Played.Lotteries, 1
 	if !c.goesFirst(last) {
-		count = min(last.wanted-first, max(c.abreast(true), len(c.early)))
+		count = min(last.wanted-first, max(c.abreast(true), len(c.early.plays)))
 	}
 	hopeless := slices.IndexFunc(c.phases[:last.phase+1], func(p report.Phase) bool { return p.Decision != report.Go })
 	batch := make([]further, count)
@@ -64,7 +64,7 @@ func (c *confirmation) playNext(ctx context.Context, last *trial) ([]further, er
 		if hopeless >= 0 {
 			p.Hopeless = hopeless
 		}
-		p, err := c.hold(ctx, c.Job.catchUp(ctx, p, c.early[first+i]), nil, nil)
+		p, err := c.hold(ctx, c.Job.catchUp(ctx, p, c.early.of(first+i)), nil, nil)
 		if err != nil {
 			return err
 		}

@@ -58,6 +58,7 @@ type Rehearsal struct {
 	told  told
 	// stakes is nil until it is needed.
 	stakes []stake
+	early  earlyPlays
 }
 
 // Run returns the report and the shares of each phase from the first.
@@ -66,10 +67,16 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	early, dismiss := r.beginEarly(ctx, solved)
-	defer dismiss()
+	r.early = earlyPlays{group: parallel.NewGroup()}
+	defer r.early.dismiss()
+	if slices.Contains(solved.Census.Doubtful, true) { // That with the most load is then nearly sure, and the longest.
+		r.beginEarly(ctx, solved, 1)
+	}
 	if err := r.solve(ctx, solved); err != nil {
 		return nil, nil, err
+	}
+	if slices.ContainsFunc(solved.Played, (*playedPhase).dropped) {
+		r.beginEarly(ctx, solved, mostEarly)
 	}
 	r.enter(Judging)
 	task := r.Job.NewTask(solved.Shares, r.FirstPhase)
@@ -87,11 +94,11 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	}
 	if confirms {
 		r.tellNoGo(phases[r.FirstPhase:])
-		if err := r.confirm(ctx, solved, phases, early); err != nil {
+		if err := r.confirm(ctx, solved, phases); err != nil {
 			return nil, nil, err
 		}
 	}
-	dismiss()
+	r.early.dismiss()
 	skipped := r.FirstPhase - task.firstPhase
 	if err := r.tryOtherHours(ctx, solved, phases[skipped:], result.tallies[skipped:]); err != nil {
 		return nil, nil, err
