@@ -1,6 +1,6 @@
 # Checks of model 7
 
-The last change of a rule was 7eb24501. The first four checks ran at 15476286, on a crowded machine of 32 cores. [The manual](../docs/internals/testing.md) has their arguments.
+The last change of a rule before these checks was 7eb24501. The first four checks ran at 15476286, on a crowded machine of 32 cores. [The manual](../docs/internals/testing.md) has their arguments.
 
 | Check | Result | Wanted |
 |---|---|---|
@@ -12,7 +12,7 @@ The last change of a rule was 7eb24501. The first four checks ran at 15476286, o
 | [2,000 records with amendments of every field](routine-amendments.md) | No gate open in the 1,570 with one that is not routine. 2c2f673d objected in none that now passes. | None |
 | [730 days of imports, logs and moved dates](trying-gate.md) | No reason needed | None |
 
-The gaps (seeds 91001 to 91010) and the 2,000 records (from 30000 and 40000) ran there too. The 730 days ran before the gate's last fix. One shortcut of the play [was fixed](bugs/runner-came-into-doubt-unseen.md) afterwards.
+The gaps (seeds 91001 to 91010) and the 2,000 records (from 30000 and 40000) ran there too. The 730 days ran before the gate's last fix. One shortcut of the play [was fixed](bugs/runner-came-into-doubt-unseen.md) afterwards. So were [further false verdicts](trying-the-second-fixes.md), and that page repeats most of these checks.
 
 ## The examples
 

@@ -27,6 +27,22 @@ All six are fixed. Nobody else has tried to break those fixes.
 
 These were only read: foreign tags, posted findings and files of strays. The second fixes of the console, the importers' policy zones, BIND's pause, stolen keys and the carry-over were not tried.
 
+## The long checks, again
+
+These ran after the last change of the model's rules, on a crowded machine.
+
+| Check | Result |
+|---|---|
+| 30,000 fresh cases against the plain scheduler, from 281000000 | Equal |
+| Changes between two dates, seeds 92002 to 92011 | No false `validates`; at worst 0.91% needlessly `unknown` |
+| 252 fresh scenarios of Unbound, BIND and Knot on Debian 12, `--seed 280109` | No missed failure; 228 agree and 20 are lucky. Four fail in another way, or less than the model says. |
+| 320 outside cases about verdicts, imports, history and the gate | All right but `newer-forwarders`, as before |
+| `halvard` at 2% | A `go`, with the same counts in every phase |
+| 300 records with amendments of every field, from 50000, after the gate's fix | No gate open in the 233 with one that is not routine |
+| 730 days with three imports and a log on each, after the gate's fix | No reason needed. It took 19 minutes against `rollcall up`. |
+
+Without a cluster, as the test runs by itself, that daily record was given up on day 410. It had taken half an hour, each day took about ten seconds by then, and the process held 4.7 GB.
+
 ## What went wrong on the way
 
 The first change of the model landed after the short tests alone. Two long ones then failed: one for [a real cost](bugs/late-hold-down-went-by-its-hour.md) of the rule, and one for scenarios that needed `born`.
