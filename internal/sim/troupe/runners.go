@@ -46,7 +46,7 @@ func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
 	from = p.cue.Frontier - u.base.LongestFetch()
 	if u.base.Next() < from {
 		p.player.RunOn(&u.base, from, nil, 0)
-		if a.middle == nil && p.afford(unsafe.Sizeof(*a.middle)) {
+		if a.middle == nil && p.afford(unsafe.Sizeof(*a.middle), 0) {
 			a.middle = takeSpare(&p.spareRunners, len(p.actors)/16)
 		}
 	}
@@ -62,9 +62,9 @@ func (p *part) isPast(second int32) bool { return int64(second) < p.cue.Frontier
 
 func (a *actor) dropMiddle() { a.hasMiddle = false }
 
-// afford takes so many of the spare bytes, if there are enough.
-func (p *part) afford(bytes uintptr) bool {
-	enough := p.spare >= int64(bytes)
+// afford takes so many of the spare bytes, if there are enough with some overdraft.
+func (p *part) afford(bytes uintptr, overdraft int64) bool {
+	enough := p.spare+overdraft >= int64(bytes)
 	if enough {
 		p.spare -= int64(bytes)
 	}

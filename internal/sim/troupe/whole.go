@@ -136,8 +136,14 @@ func (p *part) save(a *actor, steps int64) {
 	// Playing so many steps again costs as much as a checkpoint.
 	const worthSaving, worthSavingAgain = 24, 4
 	const bytes = unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{})
+	// A few that each turn would take from the origin through all of an overload may cost more than everybody else.
+	const dear, bytesForDear = 128, 8 << 20
+	var overdraft int64
+	if steps > dear {
+		overdraft = bytesForDear / int64(p.peers)
+	}
 	switch {
-	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes):
+	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes, overdraft):
 		a.saved = new(fastforward.Checkpoint)
 		p.drawn.kept = true
 	case a.saved == nil || steps <= worthSavingAgain:

@@ -35,3 +35,22 @@ initial: {publish: [A], sign: [A]}`)))
 		t.Error("another resolver has the first one's course")
 	}
 }
+
+func TestOnlyADearActorIsSavedWithoutRoom(t *testing.T) {
+	own, a := part{Troupe: new(Troupe), peers: 1}, actor{plays: 1}
+	own.save(&a, 100)
+	if a.saved != nil {
+		t.Error("one that is quickly played again has taken room that there is not")
+	}
+	saved := 0
+	for ; saved < 1<<16; saved++ {
+		a = actor{plays: 1}
+		own.save(&a, 10_000)
+		if a.saved == nil {
+			break
+		}
+	}
+	if saved < 1000 || own.spare < -10<<20 {
+		t.Errorf("%d dear ones are saved, in %d bytes", saved, -own.spare)
+	}
+}
