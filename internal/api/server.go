@@ -101,6 +101,7 @@ func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		return joinBlobs(shares), err
 	})
 	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, newLine(replaysAtOnce, replayBytes).admit(shares))
+	mountHoldings(mux, readers, s)
 	mountBlobs(mux, readers, s)
 }
 

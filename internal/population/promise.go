@@ -96,7 +96,7 @@ func (d *drawing) observedAt(room *Resolver) int64 {
 }
 
 // CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners,
-// and as often. One more copy would bring back a date that has slipped.
+// and as often.
 func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
 	for i, m := range r.manifest.Mends {
 		if r.earliest(&r.mends[i]) < present && m.copiesIn(r.manifest.Mends[:i+1]) > m.copiesIn(known.Mends) {

@@ -21,6 +21,8 @@ type Config struct {
 	Survey func(ctx context.Context) Status
 	// ReviewLogs and ReviewJumps may be nil where none are saved.
 	ReviewLogs, ReviewJumps Reviewer
+	// LendHoldings asks a coordinator for those. It may be nil too.
+	LendHoldings func(context.Context, HoldingsRequest) ([][]byte, error)
 }
 
 // Local is the Service of one journal replica.
@@ -35,6 +37,7 @@ type Local struct {
 	survey  func(ctx context.Context) Status
 
 	reviewLogs, reviewJumps Reviewer
+	lendHoldings            func(context.Context, HoldingsRequest) ([][]byte, error)
 
 	uploads uploads
 	turns   turns
@@ -50,7 +53,7 @@ type Local struct {
 func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
-		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps,
+		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps, lendHoldings: config.LendHoldings,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"halvard.example/rollcall/internal/journal"
 )
@@ -81,4 +82,24 @@ func (l *Local) saveFinding(ctx context.Context, command journal.Command) (journ
 		l.shownBefore(ctx, run)
 	}
 	return run, err
+}
+
+// A HoldingsRequest asks for a run's forecast of who holds which key, from one second of its plan up to another.
+type HoldingsRequest struct {
+	Run string `json:"run"`
+	// Key is the hash of all else that determines it.
+	Key  string `json:"key"`
+	From int64  `json:"from"`
+	To   int64  `json:"to"`
+}
+
+// Holdings implements Service. It does not wait long, since the client can work them out itself.
+func (l *Local) Holdings(ctx context.Context, request HoldingsRequest) ([][]byte, error) {
+	if _, err := l.store.Run(ctx, request.Run); err != nil || l.lendHoldings == nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	sheets, _ := l.lendHoldings(ctx, request)
+	return sheets, nil
 }

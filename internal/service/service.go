@@ -66,6 +66,8 @@ type Service interface {
 	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)
 	// Shares returns those of the sealed and forecast phases, with which a client can replay any resolver.
 	Shares(ctx context.Context, name string) ([]engine.Shares, error)
+	// Holdings lends the sheets of a holdings.Forecast that a coordinator has kept for the gate, or else none.
+	Holdings(ctx context.Context, request HoldingsRequest) ([][]byte, error)
 	// Explain tells one resolver's story through the phases that are sealed.
 	Explain(ctx context.Context, name, resolver string) (*engine.Story, error)
 

@@ -106,7 +106,7 @@ func newReplica(f *frame) (part, error) {
 		Store:      store,
 		Signer:     notedSigner{f.Identity, f.NoteSigner},
 		Compute:    compute,
-		ReviewLogs: observe.ReviewBy(compute.Review), ReviewJumps: watch.Review,
+		ReviewLogs: observe.ReviewBy(compute.Review), ReviewJumps: watch.Review, LendHoldings: compute.Holdings,
 		Survey: func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
 	})
 	api.Mount(f.mux, local)

@@ -1,5 +1,5 @@
 // Package gate finds what the ledger cannot see of a real rollover, because it reads no plan, population or report: the
-// journal.Stakes that an amendment leaves, and the objections in a journal.Found. It decides nothing, and changes no run.
+// journal.Stakes that an amendment leaves, and the objections in a journal.Found. It changes no run.
 package gate
 
 import (

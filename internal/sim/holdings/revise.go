@@ -13,7 +13,6 @@ import (
 // A Forecast has a row for every resolver of a population.
 type Forecast struct {
 	// Sheets has the generated resolvers, and from FirstListed on the inventory's rows in order of id.
-	// Until it is revised, each is the shard of that number.
 	Sheets      []Sheet
 	FirstListed int
 	// firstIDs has that of each listed sheet's range.
@@ -99,7 +98,9 @@ func (s Sheet) with(changes []change) (Sheet, error) {
 	rows := old.Rows
 	next.Rows = next.Rows[:0]
 	for _, c := range changes {
-		at, found := slices.BinarySearchFunc(rows, c.ID, func(r Row, id string) int { return strings.Compare(r.ID, id) })
+		at, found := slices.BinarySearchFunc(rows, c.ID, func(r Row, id string) int {
+			return strings.Compare(r.ID, id)
+		})
 		next.Rows, rows = append(next.Rows, rows[:at]...), rows[at:]
 		if found {
 			rows = rows[1:]

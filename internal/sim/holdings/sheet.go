@@ -74,7 +74,8 @@ func (t *Table) Open(s Sheet) error {
 	in := &reader{Rest: string(s)}
 	t.Routes = texts(in, t.Routes[:0])
 	t.Lives = texts(in, t.Lives[:0])
-	ids, ends := t.ids[:0], append(t.ends[:0], 0, 0)
+	ids, ends := t.ids[:0], t.ends[:0]
+	ends = append(ends, 0, 0)
 	t.Rows = t.Rows[:0]
 	for i := range in.Count() {
 		previous := ids[ends[i]:]

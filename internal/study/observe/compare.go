@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -135,7 +136,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	forecast, err := run.Job.Holdings(ctx, shares, c.window(dayRange{c.first, c.last()}), nil)
+	forecast, err := c.forecastFor(ctx, given, shares)
 	if err != nil {
 		return nil, err
 	}
@@ -167,11 +168,20 @@ func (c *comparing) compare(
 	}
 	result.Days, result.Sources = c.countSources()
 	result.save.summaries = c.summaries(tallies)
-	for _, t := range tallies {
+	firsts := []int{0}
+	for i, t := range tallies {
+		firsts = append(firsts, firsts[i]+t.rows)
 		t.fill(result.Days)
 		result.Registered += t.registered
 		result.lacks = append(result.lacks, t.lasting...)
 		result.Contradictions = append(result.Contradictions, t.contradictions...)
+	}
+	if rows := firsts[len(tallies)]; rows != c.run.Job.Roster().Len() {
+		return nil, fmt.Errorf("the forecast has %d of the run's %d resolvers", rows, c.run.Job.Roster().Len())
+	}
+	for i := range result.Contradictions {
+		found := &result.Contradictions[i]
+		found.index = firsts[found.place.sheet] + found.place.row
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.Days = c.toJudge(result.Days)
@@ -188,7 +198,8 @@ func (c *comparing) compare(
 func (c *comparing) describe(ctx context.Context, all []Contradiction) error {
 	byShard := make([][]*Contradiction, c.run.Job.Shards())
 	for i := range all {
-		byShard[all[i].place.sheet] = append(byShard[all[i].place.sheet], &all[i])
+		number := c.run.Job.Roster().ShardOf(all[i].index)
+		byShard[number] = append(byShard[number], &all[i])
 	}
 	err := parallel.Each(ctx, len(byShard), func(number int) error {
 		if len(byShard[number]) == 0 {
@@ -197,7 +208,7 @@ func (c *comparing) describe(ctx context.Context, all []Contradiction) error {
 		listing, err := c.run.Job.Roster().Listing(number)
 		for i := 0; err == nil && i < len(byShard[number]); i++ {
 			found := byShard[number][i]
-			found.Resolver = c.run.Describe(listing, found.place.row)
+			found.Resolver = c.run.Describe(listing, found.index-listing.First)
 		}
 		return err
 	})

@@ -1,8 +1,8 @@
 // Package observe sets real RFC 8145 key-tag signals beside a run's forecast.
 //
 // The forecast of who holds which key is not stored, so every resolver is replayed, under the
-// run's sealed shares, up to the last day of the signals. A command does that itself. For the gate the workers do,
-// and a coordinator keeps their forecast and revises it.
+// run's sealed shares, up to the last day of the signals. For the gate the workers do that, and a
+// coordinator keeps their forecast, revises it and lends it. Otherwise a command does it itself.
 package observe
 
 import (
@@ -129,5 +129,7 @@ type Contradiction struct {
 	To    time.Time `json:"to"`
 	Days  int       `json:"days"`
 
+	// place is that of its row in the forecast, and index its place among all resolvers.
 	place place
+	index int
 }

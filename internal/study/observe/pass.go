@@ -1,11 +1,12 @@
 package observe
 
 import (
-	"slices"
+	"encoding/binary"
 	"strings"
 
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/sim/holdings"
+	"halvard.example/rollcall/keyset"
 )
 
 // A pass takes one of the forecast's sheets after another.
@@ -14,6 +15,8 @@ type pass struct {
 	// telling finds the sources that matter whoever they are. Most do not, so it is far quicker than the whole log.
 	telling signals.Index
 	taken   map[holdings.Route]*route
+	// kinds numbers the distinct lists of stretches that clients send, from one.
+	kinds map[string]int32
 
 	// These are of the sheet at hand.
 	table  holdings.Table
@@ -25,15 +28,16 @@ type pass struct {
 type sheetLife struct {
 	life
 	direct int64
-	// passedOn is what it sends a cache, once that has been needed.
+	// passedOn is what it sends a cache, and kind that list's number, once they have been needed.
 	passedOn []stretch
+	kind     int32
 }
 
-// A route has the users that take it, and the first few lives whose signals have gone along it.
+// A route has the users that take it, and some of the kinds of signals that have gone along it.
 type route struct {
 	relays []*relay
 	users  int64
-	passed []holdings.Life
+	passed [8]int32
 }
 
 func (p *pass) open(sheet holdings.Sheet) error {
@@ -57,6 +61,7 @@ func (p *pass) take(t *tally, number int, sheet holdings.Sheet) error {
 	if err := p.open(sheet); err != nil {
 		return err
 	}
+	t.rows = len(p.table.Rows)
 	var sources []int
 	for i := range p.table.Rows {
 		row := &p.table.Rows[i]
@@ -87,22 +92,34 @@ func (p *pass) take(t *tally, number int, sheet holdings.Sheet) error {
 
 // send has a resolver's signals go to the root, or to its caches.
 func (p *pass) send(row *holdings.Row) {
-	const few = 8
-	own, encoded := &p.lives[row.Life], p.table.Lives[row.Life]
-	r := p.routes[row.Route]
+	own, r := &p.lives[row.Life], p.routes[row.Route]
 	r.users += row.Users
-	switch {
-	case len(r.relays) == 0:
+	if len(r.relays) == 0 {
 		own.direct++
-	case !slices.Contains(r.passed, encoded):
-		if own.passedOn == nil {
-			own.passedOn = p.stretches([]stretch{}, own.life, true)
-		}
+		return
+	}
+	if own.kind == 0 {
+		own.passedOn = p.stretches(nil, own.life, true)
+		own.kind = p.kindOf(own.passedOn)
+	}
+	if passed := &r.passed[int(own.kind)%len(r.passed)]; *passed != own.kind {
+		*passed = own.kind
 		passOn(r.relays, own.passedOn)
-		if len(r.passed) < few {
-			r.passed = append(r.passed, encoded)
+	}
+}
+
+func (p *pass) kindOf(stretches []stretch) int32 {
+	var key []byte
+	for _, s := range stretches {
+		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(s.from)), uint64(s.to))
+		for _, keys := range [...]keyset.Keys{s.always, s.ever, s.loosely.always, s.loosely.ever} {
+			key = binary.AppendUvarint(key, uint64(keys))
 		}
 	}
+	if p.kinds[string(key)] == 0 {
+		p.kinds[string(key)] = int32(len(p.kinds) + 1)
+	}
+	return p.kinds[string(key)]
 }
 
 // appendSources appends those that a resolver stands for. It may leave out one that cannot matter.

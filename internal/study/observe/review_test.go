@@ -486,8 +486,14 @@ func (c *countingCoordinator) Blob(ctx context.Context, hash string) ([]byte, er
 func TestDailyNewsTakesOneRoundAndReadsEachLogOnce(t *testing.T) {
 	r := newNamed(t, "bank,50000\n")
 	node := &countingCoordinator{Coordinator: r.Coordinator()}
+	reviewer, lent := observe.NewReviewer(node), 0
 	r.Local = service.NewLocal(service.Config{
-		Store: r.Store, Compute: node, ReviewLogs: observe.ReviewBy(observe.NewReviewer(node).Answer),
+		Store: r.Store, Compute: node, ReviewLogs: observe.ReviewBy(reviewer.Answer),
+		LendHoldings: func(_ context.Context, request service.HoldingsRequest) ([][]byte, error) {
+			sheets := reviewer.Lend(request)
+			lent += min(len(sheets), 1)
+			return sheets, nil
+		},
 	})
 	for date := 10; date < 14; date++ {
 		r.save(june(date, "bank 1,2", fmt.Sprint("guest", date, " 1,2")))
@@ -499,7 +505,7 @@ func TestDailyNewsTakesOneRoundAndReadsEachLogOnce(t *testing.T) {
 			t.Errorf("the log of %s was not read once", log.Day)
 		}
 	}
-	if rounds := node.rounds.Load(); rounds != 1 {
-		t.Errorf("it took %d rounds", rounds)
+	if rounds := node.rounds.Load(); rounds != 1 || lent != 3 {
+		t.Errorf("it took %d rounds, and %d of the 3 later logs borrowed the forecast", rounds, lent)
 	}
 }

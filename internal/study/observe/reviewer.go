@@ -13,13 +13,10 @@ import (
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/study/records"
-	"halvard.example/rollcall/keyset"
 )
 
 // reviewedLogs is about how many of the newest logs are judged day by day. Of the others, only the lacks count.
@@ -180,63 +177,4 @@ func (r *Reviewer) joined(
 		r.logs.Replace(run, keptLog{log, logs, first})
 	}
 	return log, err
-}
-
-// A keptForecast is that of some inputs in a window, under the shares with some hashes.
-type keptForecast struct {
-	*holdings.Forecast
-	inputs journal.Inputs
-	shares []string
-	window keyset.Span
-}
-
-// forecast has the workers replay everybody, unless the run's last differs only by updates of a few rows.
-func (r *Reviewer) forecast(ctx context.Context, run *records.Run, window keyset.Span) (*holdings.Forecast, error) {
-	wanted := keptForecast{inputs: run.Inputs, window: window}
-	for _, phase := range run.Phases[:run.FirstUnsealed()] {
-		wanted.shares = append(wanted.shares, phase.Seal.SharesHash)
-	}
-	kept, found := takeOver(r.forecasts, run.Name)
-	found = found && kept.window == window && slices.Equal(kept.shares, wanted.shares)
-	if found && kept.inputs == run.Inputs {
-		return kept.Forecast, nil
-	}
-	var err error
-	shares := make([]engine.Shares, len(wanted.shares))
-	for phase := 0; err == nil && phase < len(shares); phase++ {
-		shares[phase], err = service.FetchShares(ctx, r.node, r.node, run.Run, phase)
-	}
-	if err == nil && found {
-		wanted.Forecast, err = r.revised(ctx, kept, run, shares)
-	}
-	if err == nil && wanted.Forecast == nil {
-		wanted.Forecast, err = run.Job.Holdings(ctx, shares, window,
-			func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-				return r.node.Round(ctx, run.Inputs, task)
-			})
-	}
-	if err == nil {
-		r.forecasts.Replace(run.Name, wanted)
-	}
-	return wanted.Forecast, err
-}
-
-// revised returns nil if that cannot be done, or is not worth it.
-func (r *Reviewer) revised(
-	ctx context.Context, kept keptForecast, run *records.Run, shares []engine.Shares,
-) (*holdings.Forecast, error) {
-	const partOfAll = 6
-	earlier, err := r.node.Job(ctx, kept.inputs)
-	if err != nil {
-		return nil, ctx.Err() // It may have been that of a deleted run.
-	}
-	revision := run.Job.RevisionOf(earlier, max(run.Job.Roster().Len()/partOfAll, population.ShardSize))
-	if revision == nil {
-		return nil, nil
-	}
-	forecast, err := revision.Holdings(ctx, kept.Forecast, shares, kept.window)
-	if err != nil {
-		return nil, ctx.Err()
-	}
-	return forecast, nil
 }

@@ -18,11 +18,12 @@ type tally struct {
 	// lacking has the users, by day and key, that lack a needed key against their forecast.
 	lacking map[[2]int]records.Headcount
 
-	registered     int
-	contradictions []Contradiction
-	witnesses      []witness
-	carried        []carriedLack
-	lasting        []lasting
+	// rows counts those of its sheet.
+	rows, registered int
+	contradictions   []Contradiction
+	witnesses        []witness
+	carried          []carriedLack
+	lasting          []lasting
 }
 
 func (c *comparing) newTally() *tally {
@@ -64,7 +65,7 @@ func (c *comparing) tally(ctx context.Context, forecast *holdings.Forecast) ([]*
 	tallies := make([]*tally, len(forecast.Sheets))
 	passes, telling := make(chan *pass, runtime.GOMAXPROCS(0)), c.log.Index(c.isTelling)
 	for range cap(passes) {
-		passes <- &pass{comparing: c, telling: telling, taken: map[holdings.Route]*route{}}
+		passes <- &pass{comparing: c, telling: telling, taken: map[holdings.Route]*route{}, kinds: map[string]int32{}}
 	}
 	err := parallel.Each(ctx, len(tallies), func(i int) error {
 		p := <-passes
