@@ -152,6 +152,7 @@ func (p *Pool[R]) hurry(r *round[R]) {
 		p.spread(r)
 		p.race(r)
 		p.help(r)
+		p.hedge(r)
 	}
 }
 
@@ -210,6 +211,24 @@ func (p *Pool[R]) race(r *round[R]) {
 	}
 	r.progress = p.now
 	r.races++
+}
+
+// hedge is an early race, for the few shards that a worker has in hand and cannot give back. It blames nobody.
+func (p *Pool[R]) hedge(r *round[R]) {
+	const lull = 2
+	if r.half == 0 || p.now-r.progress < lull {
+		return
+	}
+	for _, pc := range r.root.awaited(nil) {
+		late := pc.running && !pc.holder.relay && (pc.firm || pc.asked) && p.now-pc.given > r.half*3/2+1
+		if !late || pc.parent.running {
+			continue
+		}
+		if idle := p.idle(r, true); sumThreads(idle) >= pc.shards.Len() {
+			p.divide(pc, idle)
+			p.stats.Raced++
+		}
+	}
 }
 
 // overdue measures from the round's latest result, not from its start. On saturated

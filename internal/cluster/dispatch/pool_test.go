@@ -458,3 +458,17 @@ func TestPollMakesDoWithThoseWhoAnswer(t *testing.T) {
 		t.Errorf("got %+v, want two answers", done)
 	}
 }
+
+func TestTheLastShardsOfASlowWorkerAreSoonComputedElsewhereToo(t *testing.T) {
+	w := newWorld(t, 32, 8, 8)
+	for _, worker := range w.workers {
+		worker.shares = true
+	}
+	w.workers[0].speed = 0.01
+	if ticks := w.await(w.pool.Start(Round{Shards: thousand}), thousand); ticks > patience+6 {
+		t.Errorf("it took %d ticks", ticks)
+	}
+	if !w.pool.trusted(w.pool.byID[w.workers[0].id]) {
+		t.Error("the worker is shunned")
+	}
+}

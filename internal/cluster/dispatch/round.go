@@ -54,6 +54,8 @@ type round[R any] struct {
 	started  int // tick
 	progress int // tick of the latest result or race
 	pace     int // ticks that the latest result took
+	// half is one more than the ticks that half of its shards took, or zero.
+	half     int
 	answered bool
 	races    int
 	doubles  []double[R]
@@ -74,6 +76,7 @@ type piece[R any] struct {
 	parent   *piece[R]
 	parts    []*piece[R]
 	ticket   Ticket
+	given    int  // tick
 	running  bool // the holder has neither answered nor been cancelled
 	begun    int  // shards, by the holder's word
 	failures int
@@ -134,6 +137,16 @@ func (pc *piece[R]) progress() (shards int) {
 	return max(shards, pc.begun)
 }
 
+func (pc *piece[R]) settledShards() (shards int) {
+	if pc.settled {
+		return pc.shards.Len()
+	}
+	for _, part := range pc.parts {
+		shards += part.settledShards()
+	}
+	return shards
+}
+
 func (p *Pool[R]) find(id RoundID) *round[R] {
 	if i := slices.IndexFunc(p.rounds, func(r *round[R]) bool { return r.id == id }); i >= 0 {
 		return p.rounds[i]
@@ -158,6 +171,9 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 		r.pace = p.now - r.started
 	}
 	p.settle(pc, result)
+	if r.half == 0 && 2*r.root.settledShards() >= r.Shards.Len() {
+		r.half = p.now - r.started + 1
+	}
 	if r.finished() {
 		p.end(r, nil)
 	} else {
@@ -244,6 +260,7 @@ func (p *Pool[R]) assign(parent *piece[R], s share) {
 	}
 	p.serial++
 	pc.ticket, pc.running = Ticket(p.serial), true
+	pc.given = p.now
 	pc.book(1)
 	p.pieces[pc.ticket] = pc
 	p.actions.Assign = append(p.actions.Assign, Assign{s.holder.id, pc.ticket, pc.round.id, s.shards})
