@@ -158,6 +158,9 @@ func (c *Coordinator) tick(tick int, counts bool) {
 	})
 	if counts {
 		c.changeMachine(func() {
+			for name, led := range c.leading {
+				c.machine.Advance(name, led.fraction())
+			}
 			c.machine.SetStaff(c.staff())
 			c.machine.Tick(c.pool.Threads(false))
 		})

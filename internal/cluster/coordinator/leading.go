@@ -166,6 +166,7 @@ func (c *Coordinator) changeMachine(event func()) {
 	}
 	for _, name := range actions.Recall {
 		if led := c.leading[name]; led != nil {
+			c.log.Info("spreading a whole run", "run", name, "fraction", led.fraction())
 			led.recall()
 		}
 	}

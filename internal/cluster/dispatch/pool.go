@@ -255,8 +255,14 @@ func (p *Pool[R]) preferred(r *round[R]) []*member {
 }
 
 // idle lists the trusted members that have nothing to do that is as urgent as a round.
+// In the background, those with a Whole round count only if all have one.
 func (p *Pool[R]) idle(r *round[R], local bool) []*member {
-	return filter(p.eligible(local), func(m *member) bool {
+	members := p.eligible(local)
+	vacant := func(m *member) bool { return m.wholes == 0 && !m.relay }
+	if r.Priority != Foreground && slices.ContainsFunc(members, vacant) {
+		members = filter(members, func(m *member) bool { return m.wholes == 0 })
+	}
+	return filter(members, func(m *member) bool {
 		return m.loadUpTo(r.Priority) == 0 && p.trusted(m) && !r.failed[m]
 	})
 }

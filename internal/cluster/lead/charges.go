@@ -32,7 +32,7 @@ func (m *Machine) Charges() (charges []Charge) {
 	urgent, able := m.underWay().urgent, m.able()
 	lengths := map[queue]int{}
 	for _, r := range m.runs {
-		if !m.wanted(r) || r.Coordinator != m.name && !r.claiming && !m.myTurn(r, able, m.room) {
+		if !m.wanted(r) || r.Coordinator != m.name && !r.claiming && !m.myTurn(r, able, m.use.Room) {
 			continue
 		}
 		c := Charge{Run: r.Run, Priority: m.priority(r)}

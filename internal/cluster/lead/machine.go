@@ -53,8 +53,8 @@ type Computation struct {
 	Priority dispatch.Priority
 	// Whole gives the run to one worker, as one task.
 	Whole bool
-	// part is that of the workers' room which it takes.
-	part float64
+	// part is that of the workers' room which it takes, and fraction how much of it is done.
+	part, fraction float64
 }
 
 // run is a pending run, or one with an action under way.
@@ -87,7 +87,7 @@ type Machine struct {
 	now         int
 	threads     int
 	staff       Staff
-	room        Room
+	use         Use
 	version     uint64
 	stirred     int // tick at which a run last came or was begun
 	touched     int // tick of the last news from the journal
@@ -292,7 +292,7 @@ func (m *Machine) decide() {
 		clear(m.opened)
 	}
 	m.recall(&busy)
-	m.room = busy.room(m.staff)
+	m.use = m.ownUse(&busy)
 }
 
 func (m *Machine) wanted(r *run) bool { return r.Pending() && r.Model == m.model }
@@ -330,7 +330,7 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	case mine && r.halt != "":
 		m.beginWrite(r)
 		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
-	case mine || m.myTurn(r, able, busy.room(m.staff)):
+	case mine || m.myTurn(r, able, m.room(busy)):
 		m.admit(r, mine, busy)
 	}
 }

@@ -21,9 +21,7 @@ type Standing struct {
 	Version uint64
 	// Awaited names the runs that it has just been asked about.
 	Awaited []string
-	// Workers and Vacant are those of its Staff.
-	Workers, Vacant int
-	Room            Room
+	Use
 }
 
 type peer struct {
@@ -44,10 +42,7 @@ func (m *Machine) InTouch() bool {
 
 // Standing returns what to tell the peers, several times a second.
 func (m *Machine) Standing() Standing {
-	return Standing{
-		Able: m.able(), Version: m.version, Awaited: m.askedAbout(),
-		Workers: m.staff.Workers, Vacant: m.staff.Vacant, Room: m.room,
-	}
+	return Standing{Able: m.able(), Version: m.version, Awaited: m.askedAbout(), Use: m.use}
 }
 
 func (m *Machine) able() bool { return m.threads > 0 && m.InTouch() }

@@ -1,8 +1,6 @@
 package lead
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/journal"
 )
@@ -23,7 +21,7 @@ const (
 	bytesPerRun, bytesPerResolver = 64 << 20, 1500
 	// maxSpread bounds the background runs whose results one coordinator merges.
 	maxSpread = 32
-	// Workers are to spare once one in spareOneIn has no run.
+	// There are runs enough if fewer than one worker in spareOneIn would have none.
 	spareOneIn = 8
 	// A sweep is draining once no run has come or begun for so many ticks.
 	draining = 6
@@ -50,12 +48,13 @@ const (
 	Idle
 )
 
-func (w *workload) room(staff Staff) Room {
+// room tells gaps from idle workers only if the runs will not fill both.
+func (m *Machine) room(busy *workload) Room {
 	const rounding = 1e-6
-	switch booked := w.booked + rounding; {
-	case staff.Threads == 0 || booked > 1:
+	switch booked := busy.booked + rounding; {
+	case m.staff.Threads == 0 || booked > 1:
 		return Full
-	case booked*runsPerThread > 1:
+	case booked*runsPerThread > 1 && busy.expected < runsPerThread*m.allUse(busy).Workers:
 		return Gaps
 	default:
 		return Idle
@@ -65,20 +64,34 @@ func (w *workload) room(staff Staff) Room {
 // SetStaff takes the present one.
 func (m *Machine) SetStaff(staff Staff) { m.staff = staff }
 
-// workers counts those of the whole cluster that can take a whole run, and those of them that have none.
-func (m *Machine) workers() (all, vacant int) {
-	all, vacant = m.staff.Workers, m.staff.Vacant
+// A Use is what a coordinator tells its peers of its Staff and its background runs.
+type Use struct {
+	Workers, Vacant int
+	// Spread counts the runs that are not Whole, and InWholes the resolvers of the others.
+	Spread   int
+	InWholes int64
+	Room     Room
+}
+
+func (m *Machine) ownUse(busy *workload) Use {
+	return Use{m.staff.Workers, m.staff.Vacant, busy.spread, busy.inWholes, m.room(busy)}
+}
+
+// allUse sums that of the whole cluster, apart from its Room.
+func (m *Machine) allUse(busy *workload) Use {
+	all := Use{Workers: m.staff.Workers, Vacant: m.staff.Vacant, Spread: busy.spread, InWholes: busy.inWholes}
 	for _, p := range m.peers {
 		if m.now-p.heard < dispatch.Silence {
-			all, vacant = all+p.Workers, vacant+p.Vacant
+			all.Workers, all.Vacant = all.Workers+p.Workers, all.Vacant+p.Vacant
+			all.Spread, all.InWholes = all.Spread+p.Spread, all.InWholes+p.InWholes
 		}
 	}
-	return all, vacant
+	return all
 }
 
 // hasPlenty reports whether there are background runs enough for nearly all workers.
 func (m *Machine) hasPlenty(busy *workload) bool {
-	workers, _ := m.workers()
+	workers := m.allUse(busy).Workers
 	return (workers-busy.expected)*spareOneIn < workers
 }
 
@@ -102,17 +115,33 @@ func (m *Machine) plan(r *journal.Run, priority dispatch.Priority, busy *workloa
 	return c
 }
 
-// recall has whole runs spread once their sweep has drained so far that workers are to spare.
-// The latest go first, since they have most left to do.
+// recall has whole runs spread once their sweep is draining, and workers are to spare. The sweep waits for those that
+// are furthest behind, and widening a play repays its cost only if it gains much. So they go first, and only as many
+// as can each have several workers.
 func (m *Machine) recall(busy *workload) {
-	if workers, vacant := m.workers(); m.now-m.stirred < draining || vacant*spareOneIn < workers {
-		return
-	}
-	for _, r := range slices.Backward(m.runs) {
-		if c := r.computing; c != nil && c.Whole && busy.spread < maxSpread {
-			c.Whole = false
-			busy.spread++
-			m.actions.Recall = append(m.actions.Recall, r.Name)
+	const fewest, most = 2, 4
+	all := m.allUse(busy)
+	each := min(max(all.Workers/spareOneIn, fewest), most)
+	for m.now-m.stirred >= draining && busy.spread < maxSpread && (all.Spread+1)*each <= all.Vacant+1 {
+		var last *run
+		for _, r := range m.runs {
+			if c := r.computing; c != nil && c.Whole && (last == nil || c.fraction < last.computing.fraction) {
+				last = r
+			}
 		}
+		if last == nil {
+			return
+		}
+		last.computing.Whole = false
+		busy.spread++
+		all.Spread++
+		m.actions.Recall = append(m.actions.Recall, last.Name)
+	}
+}
+
+// Advance takes how much of a run's computation is done, from 0 to 1.
+func (m *Machine) Advance(name string, fraction float64) {
+	if r := m.byName[name]; r != nil && r.computing != nil {
+		r.computing.fraction = fraction
 	}
 }

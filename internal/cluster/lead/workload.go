@@ -48,6 +48,8 @@ type admitted struct {
 type workload struct {
 	// driven counts those that are not Whole, and spread those of them that are in the background.
 	driven, spread int
+	// inWholes counts the resolvers of the rest.
+	inWholes int64
 	// booked is the part of the workers' room that background runs take.
 	booked float64
 	// queues has an entry for each queue with a pending run, whoever leads that. Sharers counts them by priority.
@@ -104,7 +106,9 @@ func (w *workload) add(c *Computation) {
 	if own.lacksSweepOf(&c.Run) {
 		own.sweeps = append(own.sweeps, c.Sweeps[0])
 	}
-	if !c.Whole {
+	if c.Whole {
+		w.inWholes += c.Resolvers
+	} else {
 		w.driven++
 	}
 	if c.Priority == dispatch.Background {
@@ -144,12 +148,17 @@ func (w *workload) admits(c *Computation) bool {
 
 // Width returns how many of the cluster's threads are a run's share. Those in the background share them with the
 // operator's others, by their sizes. A wider run would only repeat on more workers what each must learn about it.
+// Whole runs cannot use the vacant workers, so the others share those.
 func (m *Machine) Width(name string) int {
 	r := m.byName[name]
 	if r == nil || r.computing == nil || r.computing.Priority != dispatch.Background {
 		return max(m.threads, 1)
 	}
 	busy := m.underWay()
-	all := max(busy.open(queueOf(&r.Run, dispatch.Background)).claimed, r.Resolvers, 1)
-	return int(max(int64(m.threads)*r.Resolvers/all, 1))
+	claimed, all := busy.open(queueOf(&r.Run, dispatch.Background)).claimed, m.allUse(&busy)
+	share := func(threads int, among int64) int {
+		return int(int64(threads) * r.Resolvers / max(among, r.Resolvers, 1))
+	}
+	vacant := m.threads * all.Vacant / max(all.Workers, 1)
+	return max(share(m.threads, claimed), share(vacant, claimed-all.InWholes), 1)
 }

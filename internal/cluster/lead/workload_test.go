@@ -98,17 +98,24 @@ func TestRunsGoWhereTheWorkersAre(t *testing.T) {
 	}
 }
 
-func TestWholeRunsAreRecalledOnceWorkersAreToSpare(t *testing.T) {
+func TestTheRunsThatLagAreRecalledOnceEachCanHaveSeveralWorkers(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.nodes[0]
-	n.employ(100, 1, 3)
-	w.sweep(100)
-	for _, c := range [][2]int{{100/spareOneIn - 1, 0}, {100/spareOneIn + 1, maxSpread}} {
-		n.staff.Vacant = c[0]
+	w.takes = 100
+	n.employ(200, 1, 3)
+	w.sweep(200)
+	for i := range 200 {
+		n.Advance(fmt.Sprint("run-", i), float64((i+100)%200))
+	}
+	for _, c := range []struct{ vacant, spread int }{{2, 0}, {3, 1}, {8, 2}, {190, maxSpread}} {
+		n.staff.Vacant = c.vacant
 		w.wait(1)
-		if _, spread := w.manners(); spread[0] != c[1] {
-			t.Errorf("with %d workers vacant, %d runs are spread", c[0], spread[0])
+		if _, spread := w.manners(); spread[0] != c.spread || c.spread > 0 && n.byName["run-100"].computing.Whole {
+			t.Errorf("with %d workers vacant, %d runs are spread", c.vacant, spread[0])
 		}
+	}
+	if got := n.Width("run-100"); got != 190/maxSpread {
+		t.Errorf("one has %d threads", got)
 	}
 }
 

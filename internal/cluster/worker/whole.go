@@ -19,6 +19,8 @@ import (
 
 // rehearse carries out a Whole. What fails here is left to the coordinator, which may find other workers for it.
 func (w *Worker) rehearse(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+	w.wholes.Add(1)
+	defer w.wholes.Add(-1)
 	var answer link.Answer
 	meter := link.Meter{Tell: func(fraction float64) {
 		attempt.Progress().Report(int(fraction * float64(link.Percent.Len())))

@@ -71,6 +71,8 @@ type Worker struct {
 	portions     portions
 	// inTurn counts the computations that have a turn.
 	inTurn atomic.Int64
+	// wholes counts the runs that it has by itself, each of which will most likely have a play.
+	wholes atomic.Int64
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	// stranded is what the last heartbeat said of the coordinator.
@@ -156,7 +158,7 @@ func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 
 func (w *Worker) status() *link.Status {
 	status := &link.Status{Node: w.node, Held: w.computations.holdings()}
-	status.Conducts, status.Plays = w.plays.keys(), w.seats.plays()
+	status.Conducts, status.Plays = w.plays.keys(), max(w.seats.plays(), int(w.wholes.Load()))
 	return status
 }
 
