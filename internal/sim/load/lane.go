@@ -148,6 +148,10 @@ func (l *lane) put(number int64, page *Page) {
 	if page == nil && place >= len(l.pages) {
 		return
 	}
+	if more := place + 1 - len(l.pages); more > 0 {
+		l.pages, l.skips = slices.Grow(l.pages, more), slices.Grow(l.skips, more)
+		l.bands = slices.Grow(l.bands, more)
+	}
 	for len(l.pages) <= place {
 		l.pages, l.skips = append(l.pages, nil), append(l.skips, int32(place))
 		l.bands = append(l.bands, Band{All, All})

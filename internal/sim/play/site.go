@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
@@ -17,10 +18,10 @@ type site struct {
 	number int
 	gauge  *load.Gauge
 	// pages begins with the one numbered first. bounds and floods are the sums of the steps before that.
-	pages  []page
-	first  int64
-	bounds [keyset.Transports]load.Rate
-	floods load.Traffic
+	pages, pageRoom []page
+	first           int64
+	bounds          [keyset.Transports]load.Rate
+	floods          load.Traffic
 	// The watched pages before the one numbered built have blocks, as may later ones: so many. spare holds others.
 	built   int64
 	blocks  int
@@ -48,7 +49,9 @@ type page struct {
 
 func (s *site) pageAt(number int64) *page {
 	place := int(number - s.first)
-	s.pages = append(s.pages, make([]page, max(place+1-len(s.pages), 0))...)
+	if place >= len(s.pages) {
+		s.pages = memory.Lengthen(s.pages, &s.pageRoom, place+1)
+	}
 	return &s.pages[place]
 }
 

@@ -193,7 +193,7 @@ func (p *part) tellBounds(site int) {
 func (p *part) count(site int) error {
 	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: p.cue.Horizon}
 	b.until, b.effort = span.To, math.MaxInt
-	b.lengthen(int(pageOf(span.To) + 1 - b.first))
+	b.pages = memory.Lengthen(b.pages, &b.room, int(pageOf(span.To)+1-b.first))
 	watched := endingAfter(p.watches[site].all, span.From)
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
@@ -256,15 +256,6 @@ func (p *part) countTiles(site int, span keyset.Span, exact bool) (tight bool, _
 
 func (l lanes) with(other lanes) lanes {
 	return lanes{max(l[keyset.UDP], other[keyset.UDP]), max(l[keyset.TCP], other[keyset.TCP])}
-}
-
-func (b *bounds) lengthen(pages int) {
-	pages = max(pages, len(b.pages))
-	if pages > len(b.room) {
-		b.room = memory.Fresh[bounded](pages + pages/2)
-	}
-	clear(b.room[copy(b.room, b.pages):pages])
-	b.pages = b.room[:pages]
 }
 
 // The grains of all parts come to no more than one in so many of a capacity.

@@ -153,11 +153,14 @@ const neighbours = 16
 
 // deal makes a tier.
 func (t *Troupe) deal(lists [][]role) {
-	const fewestInPart = 1 << 10
 	var hands [][]role
 	count := 0
 	for _, roles := range lists {
 		hands, count = slices.AppendSeq(hands, slices.Chunk(roles, neighbours)), count+len(roles)
+	}
+	fewestInPart := 1 << 10
+	if count > 0 && hands[0][0].silent { // Every troupe plays most of the caches, and everybody else waits for those.
+		fewestInPart = 1 << 7
 	}
 	tier := make([]*part, max(min(count/fewestInPart+1, t.Threads), neighbours*len(hands)/(mostInPart-neighbours)+1))
 	parallel.For(len(tier), func(number int) {

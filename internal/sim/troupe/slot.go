@@ -3,6 +3,7 @@ package troupe
 import (
 	"math/bits"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -73,8 +74,8 @@ func (s *slot) moveTo(other roll) {
 // A rack is the slots of a part.
 type rack struct {
 	// slots begins with that of the page numbered firstSlot.
-	slots     []slot
-	firstSlot int64
+	slots, slotRoom []slot
+	firstSlot       int64
 	// spareRolls holds empty ones, by their room. ticketRoom is that of all rolls, spare or not.
 	spareRolls [4 * 32][]roll
 	ticketRoom int
@@ -163,7 +164,7 @@ func (r *rack) all(yield func(*slot, int64) bool) {
 func (r *rack) slotOf(page int64) *slot {
 	place := int(page - r.firstSlot)
 	if place >= len(r.slots) {
-		r.slots = append(r.slots, make([]slot, place+1-len(r.slots))...)
+		r.slots = memory.Lengthen(r.slots, &r.slotRoom, place+1)
 	}
 	return &r.slots[place]
 }
