@@ -163,16 +163,15 @@ func (g *Gauge) Sum(o *Offered, seconds int64) {
 func (g *Gauge) Pass(span keyset.Span, o *Offered) {
 	for span.From < span.To {
 		g.reach(span.From, &o.Floods)
-		shares := [...]Share{All, All}
+		udp, tcp := All, All
 		if !g.ample {
-			shares = g.regime.Serve(o)
+			udp, tcp = g.regime.ServeEach(o)
 		}
-		tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
 		part := keyset.Span{From: span.From, To: min(span.To, g.until)}
-		for transport := range keyset.Transports {
-			r := reading{part, tries[transport] + floods[transport]}
-			g.passLane(transport, r, floods[transport], shares[transport])
-		}
+		tries, floods := o.Tries.OverUDP(), o.Floods.OverUDP()
+		g.passLane(keyset.UDP, reading{part, tries + floods}, floods, udp)
+		tries, floods = o.Tries.OverTCP(udp), o.Floods.OverTCP(udp)
+		g.passLane(keyset.TCP, reading{part, tries + floods}, floods, tcp)
 		span.From = part.To
 	}
 }

@@ -129,6 +129,9 @@ func (l *lane) leaf(number int64) Leaf {
 }
 
 func (l *lane) nextDrop(now int64) int64 {
+	if len(l.bands) == 0 && l.latestShare == All {
+		return keyset.Never
+	}
 	for now < keyset.Never && l.share(now) == All {
 		now = l.until(now)
 	}

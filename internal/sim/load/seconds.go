@@ -38,6 +38,10 @@ func between(word, from, to int64) uint64 {
 
 // Fill puts in all from one up to another.
 func (s *Seconds) Fill(from, to int64) {
+	if to == from+1 {
+		s.Add(from)
+		return
+	}
 	for word := from >> 6; word<<6 < to; word++ {
 		s[word] |= between(word, from, to)
 	}

@@ -66,18 +66,28 @@ type Traffic [OverBoth]Rate
 
 // Lanes returns what reaches each transport. Only a query that is answered over UDP goes on to TCP.
 func (t *Traffic) Lanes(udp Share) [keyset.Transports]Rate {
-	return [...]Rate{t[OverUDP-1] + t[OverBoth-1], t[OverTCP-1] + udp.Of(t[OverBoth-1])}
+	return [...]Rate{t.OverUDP(), t.OverTCP(udp)}
 }
+
+// OverUDP returns that of its Lanes.
+func (t *Traffic) OverUDP() Rate { return t[OverUDP-1] + t[OverBoth-1] }
+
+// OverTCP returns that of its Lanes.
+func (t *Traffic) OverTCP(udp Share) Rate { return t[OverTCP-1] + udp.Of(t[OverBoth-1]) }
 
 // Offered is a site's load in one second.
 type Offered struct{ Tries, Floods Traffic }
 
 // Serve returns the share of each transport, in a second with some load.
 func (s *Site) Serve(o *Offered) [keyset.Transports]Share {
-	tries, floods := o.Tries[OverUDP-1]+o.Tries[OverBoth-1], o.Floods[OverUDP-1]+o.Floods[OverBoth-1]
-	udp := s.serve(keyset.UDP, tries, floods)
-	tries, floods = o.Tries[OverTCP-1]+udp.Of(o.Tries[OverBoth-1]), o.Floods[OverTCP-1]+udp.Of(o.Floods[OverBoth-1])
-	return [...]Share{udp, s.serve(keyset.TCP, tries, floods)}
+	udp, tcp := s.ServeEach(o)
+	return [...]Share{udp, tcp}
+}
+
+// ServeEach is Serve with results that stay in the processor's registers.
+func (s *Site) ServeEach(o *Offered) (udp, tcp Share) {
+	udp = s.serve(keyset.UDP, o.Tries.OverUDP(), o.Floods.OverUDP())
+	return udp, s.serve(keyset.TCP, o.Tries.OverTCP(udp), o.Floods.OverTCP(udp))
 }
 
 func (s *Site) serve(transport keyset.Transport, tries, floods Rate) Share {

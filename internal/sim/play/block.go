@@ -116,9 +116,20 @@ func (b *block) correct(shares *load.Shares, until int64) {
 	for transport := range keyset.Transports {
 		b.drafts[transport].Begin(shares.Page(b.site, transport, b.zero>>load.PageBits), from)
 	}
+	var last served
 	for e := range b.excesses(shares.Schedule, span, &b.tried) {
-		b.serve(e)
+		udp, tcp := e.site.ServeEach(&e.Offered)
+		if udp&tcp == load.All && e.site.RefusesAny(&e.Offered) {
+			b.losing.Fill(e.from, e.to)
+		}
+		if e.from != last.to || udp != last.udp || tcp != last.tcp {
+			b.note(last)
+			last = served{from: e.from, udp: udp, tcp: tcp}
+		}
+		last.to = e.to
 	}
+	b.note(last)
+	b.losing.Join(&b.dropping)
 	for transport := range keyset.Transports {
 		r := load.Revision{Site: b.site, Transport: transport, Number: b.zero >> load.PageBits}
 		if b.drafts[transport].End(to, span.To < b.untouched, &r) {
@@ -127,16 +138,17 @@ func (b *block) correct(shares *load.Shares, until int64) {
 	}
 }
 
-func (b *block) serve(e *excess) {
-	shares := e.site.Serve(&e.Offered)
-	drops := shares != [...]load.Share{load.All, load.All}
-	if drops {
-		b.dropping.Fill(e.from, e.to)
-		b.drafts[keyset.UDP].Set(e.from, e.to, shares[keyset.UDP].Code())
-		b.drafts[keyset.TCP].Set(e.from, e.to, shares[keyset.TCP].Code())
-	}
-	if drops || e.site.RefusesAny(&e.Offered) {
-		b.losing.Fill(e.from, e.to)
+// served is some seconds of a block that have the same shares.
+type served struct {
+	from, to int64
+	udp, tcp load.Share
+}
+
+func (b *block) note(s served) {
+	if s.from < s.to && s.udp&s.tcp != load.All {
+		b.dropping.Fill(s.from, s.to)
+		b.drafts[keyset.UDP].Set(s.from, s.to, s.udp.Code())
+		b.drafts[keyset.TCP].Set(s.from, s.to, s.tcp.Code())
 	}
 }
 
@@ -157,21 +169,26 @@ func (b *block) events(span keyset.Span) int64 {
 }
 
 // read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.
-func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) {
+func (b *block) read(s *site, span keyset.Span) {
 	const floodsPerTry = 4
 	if b.losing == (load.Seconds{}) {
 		return
 	}
 	suspects := b.tried
 	suspects.Meet(&b.losing)
-	for e := range b.excesses(s, span, &suspects) {
+	for e := range b.excesses(s.Schedule, span, &suspects) {
 		if !b.losing.Has(e.from) {
 			continue
 		}
 		stretch := keyset.Span{From: b.zero + e.from, To: b.zero + e.to}
-		gauge.Pass(stretch, &e.Offered)
+		if !s.WithoutFigures {
+			s.gauge.Pass(stretch, &e.Offered)
+		} else if !s.dropped {
+			s.gauge.Pass(keyset.Span{From: stretch.From, To: stretch.From + 1}, &e.Offered)
+			s.dropped = s.gauge.Dropped()
+		}
 		if tries := e.Tries.Sum(); floodsPerTry*tries > e.Floods.Sum() {
-			all.add(stretch, tries.Whole())
+			s.storms.add(stretch, tries.Whole())
 		}
 	}
 }

@@ -45,8 +45,10 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 				case int64(beat.At) >= end:
 					s.pageOf(beat).wait(beat)
 				case int64(beat.At)+mostSingly*beat.Period() < end:
+					s.noteLate()
 					late.quick = append(late.quick, beat)
 				default:
+					s.noteLate()
 					late.slow = append(late.slow, beat)
 					for try := range changesOf(beat, end) {
 						tries := &tray[try.At>>load.PageBits&(troupe.Stripes-1)]

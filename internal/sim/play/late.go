@@ -16,7 +16,18 @@ type lateBeats struct {
 	_           [8]byte // Each is on a cache line of its own.
 }
 
+func (s *site) noteLate() {
+	if !s.hasLate.Load() {
+		s.hasLate.Store(true)
+	}
+}
+
+// takeSlowBeats must follow takeQuickBeats, or be a part of that.
 func (s *site) takeSlowBeats() {
+	if !s.hasLate.Load() {
+		return
+	}
+	s.hasLate.Store(false)
 	for i := range s.late {
 		for _, beat := range s.late[i].slow {
 			s.rhythms.add(beat)
@@ -28,6 +39,9 @@ func (s *site) takeSlowBeats() {
 // takeQuickBeats does so in the blocks before a second, at least.
 func (s *site) takeQuickBeats(until int64) {
 	const triesPerBlock = 128
+	if !s.hasLate.Load() {
+		return
+	}
 	most := min(int64(s.blocks), s.built-s.first) * triesPerBlock
 	from := min(s.built, until>>load.PageBits+1)
 	for i := range s.late {

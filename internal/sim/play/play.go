@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"unsafe"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
@@ -28,6 +29,8 @@ type Stage struct {
 	Slack func() int
 	// Room is the bytes that the play may spend on being quicker.
 	Room int64
+	// WithoutFigures spares the time that those take, which is much of the leader's.
+	WithoutFigures bool
 }
 
 // A Play is one lottery, from some second on.
@@ -49,8 +52,10 @@ type Play struct {
 	unknown load.Rate
 	// ration is that of the next cue.
 	ration int
-	pace   pace
-	trays  [troupe.Stripes]tray
+	// mostBlocks is how many each site has room for.
+	mostBlocks int
+	pace       pace
+	trays      [troupe.Stripes]tray
 	// atRisk is room for the tickets that each page calls for.
 	atRisk []load.Rate
 }
@@ -71,6 +76,8 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
 		ration: troupe.MostRation,
 	}
+	const forBlocks = 3 // The rest is for points and rhythms.
+	p.mostBlocks = max(int(p.Room/forBlocks/int64(len(stage.Schedule.Sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
@@ -84,6 +91,9 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 
 // Figures returns the load of a phase in the seconds before Reached in which a site dropped any.
 func (p *Play) Figures(phase int) []report.Site {
+	if p.WithoutFigures {
+		return nil
+	}
 	figures := make([]report.Site, len(p.sites))
 	for i, s := range p.sites {
 		figures[i] = s.gauge.Figures(phase)

@@ -3,7 +3,7 @@ package play
 import (
 	"iter"
 	"sync"
-	"unsafe"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
@@ -17,6 +17,8 @@ type site struct {
 	// number is its place in the plan.
 	number int
 	gauge  *load.Gauge
+	// dropped is set once a play WithoutFigures has given that its first second with a drop, which is all it needs.
+	dropped bool
 	// pages begins with the one numbered first. bounds and floods are the sums of the steps before that.
 	pages, pageRoom []page
 	first           int64
@@ -28,6 +30,8 @@ type site struct {
 	spare   []*block
 	rhythms rhythms
 	late    [troupe.Stripes]lateBeats
+	// hasLate is set if any of those may have some.
+	hasLate atomic.Bool
 	// lateTries counts those of late beats since it last went back. No page after wentBackFrom has anything aside.
 	lateTries, wentBackFrom int64
 	// streak is the latest time in which nearly all pages are watched.
@@ -128,16 +132,10 @@ func (s *site) watchOn(cue *troupe.Cue, from int64) {
 	s.order(&cue.Sites[s.number], keyset.Span{From: from, To: s.streak.To})
 }
 
-// mostBlocks returns how many there is room for.
-func (s *site) mostBlocks() int {
-	const forBlocks = 3 // The rest is for points and rhythms.
-	return max(int(s.Room/forBlocks/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
-}
-
 // affords reports whether there is room for those that an order needs at once.
 func (s *site) affords(span keyset.Span) bool {
 	needed := int(min(span.To>>load.PageBits, max(s.built, s.wentBackFrom)) - span.From>>load.PageBits)
-	return s.blocks == 0 || needed <= max(s.mostBlocks()-s.blocks, 0)
+	return s.blocks == 0 || needed <= max(s.mostBlocks-s.blocks, 0)
 }
 
 func (s *site) order(orders *troupe.Orders, span keyset.Span) {
@@ -161,7 +159,6 @@ func (s *site) order(orders *troupe.Orders, span keyset.Span) {
 
 // build gives the watched pages before a second their blocks, as far as there is room. It returns how far that is.
 func (s *site) build(until int64) int64 {
-	most := s.mostBlocks()
 	for ; s.built<<load.PageBits < until; s.built++ {
 		page := s.pageAt(s.built)
 		s.takeUp(page)
@@ -170,7 +167,7 @@ func (s *site) build(until int64) int64 {
 			continue
 		case page.block != nil:
 			page.block.corrected = min(page.block.corrected, max(page.block.zero, s.frontier))
-		case s.blocks >= most && s.built<<load.PageBits > s.frontier:
+		case s.blocks >= s.mostBlocks && s.built<<load.PageBits > s.frontier:
 			return s.built << load.PageBits
 		default:
 			page.block = s.newBlock(s.built)
@@ -271,7 +268,7 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 // read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
-		b.read(s.Schedule, s.gauge, &s.storms, part)
+		b.read(s, part)
 	}
 	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
 		page := s.pages[0]

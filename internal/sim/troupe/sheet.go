@@ -9,23 +9,25 @@ import (
 // A sheet adds up the tries of the page at hand, by their lane and second.
 type sheet struct {
 	cells []load.Rate
-	// written has a bit for each cell that may have any, and used is set for each such lane.
+	// written has a bit for each cell that may have any, and used one for each such lane.
 	written [mostLanes * load.PageSeconds / 64]uint64
-	used    [mostLanes]bool
+	used    [mostLanes / 64]uint64
 }
 
 func (s *sheet) add(lane Figure, second int64, amount load.Rate) {
 	cell := uint(uint8(lane))<<load.PageBits | uint(second)%load.PageSeconds
 	s.cells[cell] += amount
 	s.written[cell/64] |= 1 << (cell % 64)
-	s.used[uint8(lane)] = true
+	s.used[uint8(lane)/64] |= 1 << (lane % 64)
 }
 
 // lanes yields those that are used. Each must then be read or folded.
 func (s *sheet) lanes(yield func(Figure) bool) {
-	for lane, used := range s.used[:len(s.cells)>>load.PageBits] {
-		if used && !yield(Figure(lane)) {
-			return
+	for word, rest := range s.used {
+		for s.used[word] = 0; rest != 0; rest &= rest - 1 {
+			if !yield(Figure(word*64 + bits.TrailingZeros64(rest))) {
+				return
+			}
 		}
 	}
 }
@@ -41,7 +43,7 @@ func (s *sheet) take(lane Figure, each func(second int, amount load.Rate)) {
 			cells[second] = 0
 		}
 	}
-	*written, s.used[lane] = load.Seconds{}, false
+	*written = load.Seconds{}
 }
 
 // read takes a lane of a page that begins at some second, and returns its points, for which it is given room.

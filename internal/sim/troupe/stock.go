@@ -43,8 +43,11 @@ var stocks = memo.NewShared[stockKey](16, func(s *stock) int {
 func (t *Troupe) findStock() *stock {
 	// Lotteries seldom begin in the very same second, and a runner soon goes through a few days.
 	const grain = 1 << 18
+	if !t.Recurs || t.round > 1 || t.entriesEach() < MostRation/2 {
+		return nil
+	}
 	at := min(t.cue.Frontier, t.shares.NextDropAnywhere(keyset.Always)) & -grain
-	if !t.Recurs || t.round > 1 || t.entriesEach() < MostRation/2 || at <= t.Root.Origin {
+	if at <= t.Root.Origin {
 		return nil
 	}
 	key := stockKey{weak.Make(t.Root), weak.Make(t.Roster), at}
