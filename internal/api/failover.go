@@ -19,7 +19,7 @@ import (
 
 const (
 	// A call that has had no answer for probeAfter is joined by a probe of the same node.
-	// If that takes longer than probeTimeout, the call is also sent to the next node.
+	// If that takes longer than probeTimeout and its probeSlack, the call is also sent to the next node.
 	probeAfter   = 300 * time.Millisecond
 	probeTimeout = 400 * time.Millisecond
 	// A node that failed is left alone for this long.
@@ -51,6 +51,9 @@ type peers struct {
 	patience time.Duration
 	// preferred indexes the node that is asked first.
 	preferred atomic.Int64
+	// begun is set by the first call, and failed is when a node was last passed over.
+	begun  atomic.Bool
+	failed atomic.Pointer[time.Time]
 }
 
 func newPeers(client *wire.Client, addresses []string, what, probePath string) *peers {
@@ -63,7 +66,10 @@ func newPeers(client *wire.Client, addresses []string, what, probePath string) *
 // favourite returns the address of the node that is asked first, and what turns to the next.
 func (p *peers) favourite() (address string, passOver func()) {
 	addresses, node := p.addresses(), p.preferred.Load()
-	return addresses[int(node)%len(addresses)], func() { p.preferred.Store((node + 1) % int64(len(addresses))) }
+	return addresses[int(node)%len(addresses)], func() {
+		p.preferred.Store((node + 1) % int64(len(addresses)))
+		p.failed.Store(new(time.Now()))
+	}
 }
 
 // News is a node's answer to a call, or the outcome of a probe while the call is still with it.
@@ -103,13 +109,14 @@ type nodeView struct {
 // call returns the first answer that is not "unavailable".
 func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	e := exchange{peers: p, method: method, path: path, body: body, news: make(chan news)}
+	addresses := p.addresses()
 	e.meetNodes()
-	if len(e.nodes) == 0 {
+	if len(addresses) == 0 {
 		return nil, fault.Unavailablef("the cluster has no %s", p.what)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e.sendFrom(ctx, int(p.preferred.Load()))
+	e.sendFrom(ctx, p.first(ctx, addresses))
 	return e.await(ctx)
 }
 
@@ -134,6 +141,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		case <-ctx.Done():
 			if errors.Is(errors.Join(ctx.Err(), context.Cause(ctx)), context.DeadlineExceeded) {
 				e.preferred.Store(int64((e.newest + 1) % len(e.nodes)))
+				e.failed.Store(new(time.Now()))
 			}
 			return nil, failure
 		}
@@ -192,6 +200,7 @@ func (e *exchange) final(node int, b bearing) bool {
 func (e *exchange) passOver(ctx context.Context, n news) {
 	node := &e.nodes[n.node]
 	node.tried = true
+	e.failed.Store(new(time.Now()))
 	if !n.probe {
 		node.busy, node.failed = false, true
 		if !errors.Is(n.err, wire.ErrUnreachable) {
@@ -241,7 +250,8 @@ func (e *exchange) attempt(ctx context.Context, node int, address string, again 
 func (p *peers) probe(ctx context.Context, address string, tell func(error)) {
 	for rested := time.Now(); parallel.Sleep(ctx, probeAfter); rested = time.Now() {
 		began := time.Now()
-		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
+		bounded, cancel := wire.Within(wire.WithoutSession(ctx), probeTimeout,
+			func() time.Duration { return probeSlack(address) })
 		_, err := p.client.Bytes(bounded, http.MethodGet, address, p.probePath, nil)
 		cancel()
 		if p.client.FlowedSince(address, rested) {

@@ -68,33 +68,32 @@ func nonceQuery(nonce string) string { return "?nonce=" + url.QueryEscape(nonce)
 // MountStatements serves a replica's own statement to its peers, and to the other members a majority's,
 // or as many as it gets.
 func MountStatements(
-	mux *wire.Mux, id *pki.Identity, read func(context.Context) (Statement, error),
+	mux *wire.Mux, id *pki.Identity, read RevokedKeys, members func() string,
 	client *wire.Client, peers func() []string,
 ) {
 	sign := func(ctx context.Context, nonce string) (string, error) {
-		s, err := read(ctx)
+		keys, err := read(ctx)
 		if err != nil {
 			return "", err
 		}
-		s.Nonce = nonce
-		return s.sign(id)
+		return Statement{Nonce: nonce, Keys: keys, Members: members()}.sign(id)
 	}
 	mux.Handle("GET "+statementPath, wire.Allow(pki.Replica), withNonce(sign))
 	mux.Handle("GET "+statementsPath, wire.Allow(pki.People(pki.Coordinator, pki.Admin)...),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			s, err := read(ctx)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			addresses, others := peers(), make(chan []string, 1)
+			needed := (len(addresses) + 1) / 2
+			if members() != "" {
+				needed = len(addresses) // The asker may know a larger cluster, and want a majority of that.
+			}
+			go func() { others <- gather[string](ctx, client, addresses, statementPath+nonceQuery(nonce), needed) }()
+			own, err := sign(ctx, nonce)
 			if err != nil {
 				return nil, err
 			}
-			s.Nonce = nonce
-			own, err := s.sign(id)
-			addresses := peers()
-			needed := (len(addresses) + 1) / 2
-			if s.Members != "" {
-				needed = len(addresses) // The asker may know a larger cluster, and want a majority of that.
-			}
-			others := gather[string](ctx, client, addresses, statementPath+nonceQuery(nonce), needed)
-			return append(others, own), err
+			return append(<-others, own), nil
 		}))
 }
 
@@ -122,10 +121,10 @@ func MountLastStatements(
 	mux.Handle("GET "+LastStatementPath, wire.Allow(pki.Replica), withNonce(sign))
 	mux.Handle("GET "+LastStatementsPath, wire.Allow(pki.Replica),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			ctx, cancel := context.WithTimeout(ctx, gatherLastWithin)
+			addresses := peers()
+			ctx, cancel := wire.Within(ctx, gatherLastWithin, func() time.Duration { return wire.Slack(addresses) })
 			defer cancel()
 			own, err := sign(ctx, nonce)
-			addresses := peers()
 			others := gather[string](ctx, client, addresses, LastStatementPath+nonceQuery(nonce), len(addresses))
 			return append(others, own), err
 		}))
@@ -152,7 +151,7 @@ func gather[T string | []string](
 		select {
 		case signed := <-answers:
 			if len(signed) > 0 {
-				gathered, late = append(gathered, signed), time.After(gatherRestWithin)
+				gathered, late = append(gathered, signed), time.After(gatherRestWithin+wire.Slack(peers))
 			}
 		case <-late:
 			return gathered

@@ -20,7 +20,8 @@ func TestRelaysThatEachReachTooFewAddUpToAMajority(t *testing.T) {
 		http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	replica := func(name string, peers ...string) string {
 		id, mux := cluster.Identity(name, pki.Replica), wire.NewMux()
-		MountStatements(mux, id, func(context.Context) (Statement, error) { return Statement{}, nil },
+		none := func(context.Context) ([]string, error) { return nil, nil }
+		MountStatements(mux, id, none, func() string { return "" },
 			cluster.Client(name, pki.Replica, pki.Replica), func() []string { return peers })
 		return cluster.ServeAs(id, mux)
 	}

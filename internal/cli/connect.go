@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 // withService calls use with the cluster that --cluster names, or else with the
@@ -25,6 +26,9 @@ func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.
 	ctx, cancel := a.bounded(cmd.Context())
 	defer cancel()
 	err := a.connectUntilEnd(ctx, func(ctx context.Context, svc service.Service) error {
+		if a.cluster != "" {
+			ctx = wire.WithSession(ctx)
+		}
 		witness := &writeWitness{Service: svc}
 		err := a.explain(witness, service.Cancellable(ctx, witness, use))
 		if witness.listed.Load() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -68,7 +69,13 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return node.Run(cmd.Context(), cfg)
+			err = node.Run(cmd.Context(), cfg)
+			if errors.Is(err, replica.ErrDamaged) { // The units do not restart after a refusal.
+				refusal := *fault.From(err)
+				refusal.Kind = fault.Refused
+				return &refusal
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()

@@ -110,12 +110,31 @@ func (s *Store) Watch(ctx context.Context, name string, after uint64) (Run, erro
 	return s.ledger.Run(name)
 }
 
-// Changes implements Journal.
+// Changes implements Journal. What is newer than an earlier answer needs no quorum, since it has been committed.
+// That there is nothing newer does, and so does a first answer.
 func (s *Store) Changes(ctx context.Context, after uint64) (Changes, error) {
-	if err := s.await(ctx, func() bool { return s.ledger.Version() > after }); err != nil {
-		return Changes{}, err
+	news := func() bool { return s.ledger.Version() > after }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var confirmed chan error
+	for {
+		changed := s.log.Changed()
+		if after > 0 && news() {
+			return s.ledger.Changes(after)
+		}
+		if confirmed == nil {
+			confirmed = make(chan error, 1)
+			go func() { confirmed <- s.await(ctx, news) }()
+		}
+		select {
+		case <-changed:
+		case err := <-confirmed:
+			if err != nil {
+				return Changes{}, err
+			}
+			return s.ledger.Changes(after)
+		}
 	}
-	return s.ledger.Changes(after)
 }
 
 // await waits until ready, for LongPoll at most, and then for every write that was

@@ -45,6 +45,9 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 	}
 	last, furthest := Progress{Run: run}, 0.0
 	advanced, looked := time.Now(), time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var look chan bool // It is taken aside, since distant nodes are slow to answer.
 	for last.Run.Computing() && (!wait.Begun || last.Run.Coordinator == "") {
 		next, err := s.Watch(ctx, run.Name, last.Run.Version)
 		if err == nil && next.Run.Replaces(run) {
@@ -67,14 +70,19 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		switch {
 		case next.Run.Head != last.Run.Head || next.Fraction > furthest:
 			advanced, looked = time.Now(), time.Now()
-			furthest = next.Fraction
+			furthest, look = next.Fraction, nil
 		case wait.Patience == 0 || time.Since(looked) <= wait.Patience/looks:
-		case s.Computing(ctx):
+		case look == nil:
+			look = make(chan bool, 1)
+			go func(found chan<- bool) { found <- s.Computing(ctx) }(look)
+		case len(look) == 0:
+		case <-look:
 			advanced, looked = time.Now(), time.Now()
+			look = nil
 		case time.Since(advanced) > wait.Patience:
 			return next.Run, ErrStalled
 		default:
-			looked = time.Now()
+			looked, look = time.Now(), nil
 		}
 		last = next
 	}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -13,8 +14,25 @@ const (
 	firstDialTimeout = 500 * time.Millisecond
 	lastDialTimeout  = 8 * time.Second
 	firstRedialPause = 10 * time.Millisecond
-	lastRedialPause  = 320 * time.Millisecond
+	shortRedialPause = 320 * time.Millisecond
+	lastRedialPause  = 8 * time.Second
 )
+
+// An Outage paces the tries of one of many nodes at something that is down. The pause doubles up to shortRedialPause,
+// and is later about an eighth of the outage so far. So a long one costs few tries, and ends only a little later.
+type Outage struct {
+	began time.Time
+	pause time.Duration
+}
+
+// Pause follows a failure, and returns the time until the next try.
+func (o *Outage) Pause() time.Duration {
+	if o.began.IsZero() {
+		o.began = time.Now()
+	}
+	o.pause = min(max(2*o.pause, firstRedialPause), max(shortRedialPause, time.Since(o.began)/8), lastRedialPause)
+	return o.pause - rand.N(o.pause/4) // The nodes must not stay in step.
+}
 
 // Open connects to one address.
 func (dial Dialer) Open(ctx context.Context, address string, timeout time.Duration) (*Link, error) {
@@ -30,7 +48,7 @@ func (dial Dialer) Open(ctx context.Context, address string, timeout time.Durati
 // Reach tries the addresses in turn, beginning with number first, until one
 // answers or ctx ends. It calls failed, once, if none answers for some seconds.
 func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, failed func(error)) (*Link, int, error) {
-	timeout, pause := firstDialTimeout, firstRedialPause
+	timeout, outage := firstDialTimeout, Outage{}
 	complainAt := time.Now().Add(lastDialTimeout)
 	for {
 		for i := range addresses {
@@ -47,9 +65,8 @@ func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, fai
 				failed = nil
 			}
 		}
-		if !parallel.Sleep(ctx, pause) {
+		if !parallel.Sleep(ctx, outage.Pause()) {
 			return nil, 0, ctx.Err()
 		}
-		pause = min(2*pause, lastRedialPause)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
@@ -30,6 +31,7 @@ type Client struct {
 	jury              *jury
 	revoked           revocationList
 	stop              context.CancelFunc
+	called            atomic.Pointer[time.Time] // when the last call began
 }
 
 // Connect returns a client that acts as member. It dials the addresses in
@@ -42,6 +44,7 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 		jury:      majorityJury(member),
 	}
 	c.revoked.id, c.revoked.read = member.Identity, c.jury.hear
+	c.revoked.distance = c.jury.distance
 	if len(member.Replicas) > 1 { // A lone replica cannot be revoked.
 		c.requests.After(c.checkReplicas)
 	}
@@ -55,6 +58,7 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 	var open context.Context
 	open, c.stop = context.WithCancel(context.Background())
 	go followRotations(open, member, slog.New(slog.DiscardHandler))
+	go c.readAhead(open)
 	return c
 }
 
@@ -63,11 +67,21 @@ func (c *Client) Identity() *pki.Identity { return c.revoked.id }
 
 // checkReplicas holds a call back until it is known which replicas are revoked.
 func (c *Client) checkReplicas(ctx context.Context) error {
+	c.called.Store(new(time.Now()))
 	err := c.revoked.awaitFresh(ctx)
 	if id := c.revoked.id; id.Revoked.Bars(id.Holder()) && c.revoked.readAt.Load() != nil {
 		return nil // The call may repeat a write that was saved in time, which only the journal can tell.
 	}
 	return err
+}
+
+// readAhead keeps the list young between the calls of a busy client, where the replicas are far apart.
+func (c *Client) readAhead(ctx context.Context) {
+	for parallel.Sleep(ctx, leastGap/2) {
+		if at := c.called.Load(); at != nil && time.Since(*at) < RevokedWithin && c.jury.distance() > 0 {
+			c.revoked.refresh()
+		}
+	}
 }
 
 // AwaitShutOut returns once a majority of the replicas, not counting any with these keys, knows all that is saved.

@@ -53,7 +53,7 @@ func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
 
 // Issuers returns the authority of each voter's certificate, or nothing for one that does not answer.
 func (c *Client) Issuers(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := whileAnswering(ctx, c.directory.Layout())
 	defer cancel()
 	voters := c.directory.Voters()
 	issuers := make([]string, len(voters))

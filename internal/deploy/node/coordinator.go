@@ -35,7 +35,7 @@ type coordinatorPart struct {
 func newCoordinator(f *frame) (part, error) {
 	replicas := wire.NewClient(f.Identity, pki.Replica).After(f.revoked.check)
 	jury := majorityJury(f.Member)
-	f.revoked.read = jury.hear
+	f.revoked.read, f.revoked.distance = jury.hear, jury.distance
 	peers := func() []string {
 		return config.Addresses(slices.DeleteFunc(f.Directory().Layout().Clone().Coordinators,
 			func(peer config.Endpoint) bool { return peer.Name == f.Name }))
@@ -80,7 +80,7 @@ func acceptLink(serve func(context.Context, *link.Link)) wire.Handler {
 func (c coordinatorPart) run(ctx context.Context) error {
 	defer c.replicas.Close()
 	defer c.jury.dismiss()
-	go c.follow(ctx, rereadAfter)
+	go c.keepFresh(ctx)
 	go c.keepTelling(ctx)
 	go c.tellMove(ctx)
 	go c.followPeers(ctx)

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	askAgainAfter = 50 * time.Millisecond
 	// relayAfter is the pause before each relay is asked as well.
 	relayAfter = 400 * time.Millisecond
+	// By shortcutAfter, a near replica has shaken hands.
+	shortcutAfter = 25 * time.Millisecond
 	// settleWithin is longer than a replica takes to say that it has no quorum.
 	settleWithin = 5 * time.Second
 )
@@ -51,6 +54,8 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 		h.untried = append(h.untried, relays[i])
 	}
 	again, relay := time.NewTicker(askAgainAfter), time.NewTicker(relayAfter)
+	shortcut, began := time.NewTicker(shortcutAfter), time.Now()
+	defer shortcut.Stop()
 	defer again.Stop()
 	defer relay.Stop()
 	for h.askAll(ctx); ; {
@@ -60,8 +65,15 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 		case <-again.C:
 			h.askAll(ctx)
 			continue
+		case <-shortcut.C:
+			if h.takeShortcut(ctx) {
+				shortcut.Stop()
+			}
+			continue
 		case <-relay.C:
-			h.askRelay(ctx)
+			if wait := relayAfter + wire.Slack(j.listed()); time.Since(began) >= wait {
+				h.askRelay(ctx)
+			}
 			continue
 		case t := <-h.news:
 			h.heard[t.address], h.busy[t.address] = j.weigh(t), false
@@ -122,6 +134,22 @@ func (h *hearing) askAll(ctx context.Context) {
 			}
 		}()
 	}
+}
+
+// takeShortcut asks a relay that has shaken hands while most replicas have not. Its connections to those are open
+// already, which saves a new process two round trips. It reports whether that question is settled.
+func (h *hearing) takeShortcut(ctx context.Context) bool {
+	met := slices.DeleteFunc(h.listed(), func(address string) bool { return wire.DistanceTo(address).Heard.IsZero() })
+	if h.id.Role.IsNode() || len(met) >= h.majority() {
+		return true
+	}
+	for i, relay := range h.untried {
+		if slices.Contains(met, relay) {
+			h.untried[0], h.untried[i] = relay, h.untried[0]
+			return h.askRelay(ctx)
+		}
+	}
+	return false
 }
 
 // askRelay has the next relay fetch the replicas' signed lists, and reports whether one was left.

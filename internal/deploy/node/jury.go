@@ -89,6 +89,9 @@ func majorityJury(member *config.Member) *jury {
 	return j
 }
 
+// distance is the time of a hearing: a round trip to the replicas, and one from there to their quorum.
+func (j *jury) distance() time.Duration { return 2 * wire.Onward(j.listed()) }
+
 func (j *jury) voters() int   { return len(j.directory.Voters()) }
 func (j *jury) majority() int { return j.voters()/2 + 1 }
 

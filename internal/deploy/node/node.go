@@ -96,8 +96,8 @@ type frame struct {
 	revoked revocationList
 	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
 	lastWord wire.LastWord
-	// members is set on a replica too, and gives its wire.MembersHeader.
-	members func() string
+	// around is set on a replica too, and wraps mux.
+	around func(http.Handler) http.Handler
 }
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
@@ -161,7 +161,11 @@ func (f *frame) run(stop context.Context) error {
 	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx, f.Renew) })
 	go followRotations(ctx, f.Member, f.Log)
 	if f.Listener != nil {
-		guarded := wire.ShutOut(f.Identity, f.part.admit, f.lastWord, f)
+		var routes http.Handler = f.mux
+		if f.around != nil {
+			routes = f.around(routes)
+		}
+		guarded := wire.ShutOut(f.Identity, f.part.admit, f.lastWord, routes)
 		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
 	}
 	if f.Health != nil {
@@ -181,16 +185,6 @@ func followRotations(ctx context.Context, member *config.Member, log *slog.Logge
 			log.Info("took on a certificate of the new authority", "authority", member.Identity.IssuerID())
 		}
 	}
-}
-
-// ServeHTTP implements http.Handler.
-func (f *frame) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if f.members != nil && r.Method == http.MethodGet {
-		if members := f.members(); members != "" {
-			w.Header().Set(wire.MembersHeader, members)
-		}
-	}
-	f.mux.ServeHTTP(w, r)
 }
 
 func (f *frame) address() string {

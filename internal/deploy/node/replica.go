@@ -84,19 +84,17 @@ func newReplica(f *frame) (part, error) {
 		return r.kept.keys(), err
 	}
 	f.revoked.read, f.lastWord = read, api.RelayToRevoked(f.mux, api.AnswerRevoked(store))
+	f.revoked.distance = log.RoundTrip
 	api.MountRevocations(f.mux, store)
 	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
 	api.MountRevokedKeys(f.mux, pki.Worker, read)
 	api.MountRevocationNews(f.mux, read, f.revoked.count)
-	f.members = r.announcement
+	f.around = r.around
 	api.MountMembers(f.mux, log)
-	api.MountStatements(f.mux, f.Identity, func(ctx context.Context) (api.Statement, error) {
-		keys, err := read(ctx)
-		return api.Statement{Keys: keys, Members: r.announcement()}, err
-	}, r.surveys, log.Peers)
+	api.MountStatements(f.mux, f.Identity, read, r.announcement, r.peers.jury.client, log.Peers)
 	api.MountLastStatements(f.mux, f.Identity, func() api.Statement {
 		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp, Members: r.announcement()}
-	}, r.surveys, log.Peers)
+	}, r.peers.jury.client, log.Peers)
 	api.MountJournal(f.mux, store)
 	f.mux.Handle("POST "+movedPath, wire.Allow(pki.Coordinator), r.hearMove)
 	api.MountComputing(f.mux, store, r.computing.hear)
@@ -159,17 +157,32 @@ func (r *replicaPart) announcement() string {
 	return r.directory.Layout().Announcement(cmp.Or(r.log.Roster().Warrant, r.eraWarrant))
 }
 
+// around adds to each answer what only a replica can tell.
+func (r *replicaPart) around(next http.Handler) http.Handler {
+	return wire.Sessions(r.log.Reached, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			if members := r.announcement(); members != "" {
+				w.Header().Set(wire.MembersHeader, members)
+			}
+		}
+		wire.TellOnward(w, r.log.RoundTrip())
+		next.ServeHTTP(w, request)
+	}))
+}
+
 func (r *replicaPart) run(ctx context.Context) error {
 	defer r.compute.Close()
 	defer r.surveys.Close()
 	defer r.peers.jury.dismiss()
 	go r.followMoves(ctx)
+	go r.revoked.keepFresh(ctx)
 	reread := time.NewTicker(rereadAfter)
 	defer reread.Stop()
 	for {
-		r.revoked.reread()
-		if !r.alone && !r.revoked.fresh() {
-			r.peers.reread() // If this replica is revoked, that is how it hears of it.
+		// If this replica is revoked, that is how it hears of it. Where peers are far, it also keeps an election from
+		// waiting for their lists, and a command for connections to them.
+		if !r.alone && (!r.revoked.fresh() || r.log.RoundTrip() > 0) {
+			r.peers.reread()
 		}
 		r.kept.save()
 		r.learnMembers()
@@ -194,7 +207,7 @@ func (r *replicaPart) followMoves(ctx context.Context) {
 			if !r.revoked.fresh() || slices.Contains(config.Addresses(r.directory.Layout().Replicas), address) {
 				continue
 			}
-			asking, cancel := context.WithTimeout(ctx, answerWithin)
+			asking, cancel := whileAnswering(ctx, r.directory.Layout())
 			witness, _ := r.surveys.Question(asking, address, selfPath, new(selfReport)) // A failure tells of no move.
 			cancel()
 			r.directory.LearnMoves(config.Announced(witness.Members))

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 func (r *replicaPart) measure(metrics prometheus.Registerer, dir string) {
@@ -67,8 +68,18 @@ func (l timedLog) Propose(ctx context.Context, command []byte) (any, error) {
 	return l.Node.Propose(ctx, command)
 }
 
-// Barrier implements journal.Log.
+// Barrier implements journal.Log. For a session, "before the call" is before the session, or any answer to it.
 func (l timedLog) Barrier(ctx context.Context) error {
+	visit := wire.VisitOf(ctx)
+	if visit != nil && visit.Confirmed {
+		if s := l.Status(); s.CaughtUp && s.Leader != "" && s.Applied >= visit.Seen {
+			return nil
+		}
+	}
 	defer prometheus.NewTimer(l.reads).ObserveDuration()
-	return l.Node.Barrier(ctx)
+	err := l.Node.Barrier(ctx)
+	if visit != nil && err == nil {
+		visit.Quorate.Store(true)
+	}
+	return err
 }

@@ -19,7 +19,9 @@ const (
 	// RevokedWithin is the greatest age of a list of revoked keys by which a member admits a caller or calls a replica.
 	RevokedWithin = 2 * time.Second
 	// rereadAfter keeps the list young enough that callers seldom wait for it.
-	rereadAfter = time.Second
+	// Where the journal is far, up to mostOverlap reads are under way, which begin at least leastGap apart.
+	rereadAfter, leastGap = time.Second, 250 * time.Millisecond
+	mostOverlap           = 4
 )
 
 // withoutQuorum are the paths that must work while the journal does not. They go by the last list that was read.
@@ -36,8 +38,12 @@ type revocationList struct {
 	// readAt is when the last read that succeeded began.
 	readAt atomic.Pointer[time.Time]
 
-	mu      sync.Mutex
-	reading *reading // nil unless one is under way
+	// distance is how long the way to the journal makes a read. It is nil where reads are rare.
+	distance func() time.Duration
+
+	mu       sync.Mutex
+	reading  *reading // the latest, or nil once that has ended
+	underWay int
 }
 
 // A reading is one read of the list, which all who need it wait for.
@@ -47,12 +53,22 @@ type reading struct {
 	err   error
 }
 
-// reread begins a read, unless one is under way.
+// gap is the time from the beginning of one read to that of the next, with which the list stays young enough.
+func (l *revocationList) gap() time.Duration {
+	if l.distance == nil {
+		return rereadAfter
+	}
+	return min(max(RevokedWithin-l.distance()*9/8-leastGap, leastGap), rereadAfter)
+}
+
+// reread begins a read, unless one is under way that will do.
 func (l *revocationList) reread() *reading {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.reading == nil {
+	gap := l.gap()
+	if l.reading == nil || gap < rereadAfter && time.Since(l.reading.began) >= gap && l.underWay < mostOverlap {
 		l.reading = &reading{began: time.Now(), done: make(chan struct{})}
+		l.underWay++
 		go l.finish(l.reading)
 	}
 	return l.reading
@@ -63,11 +79,17 @@ func (l *revocationList) finish(r *reading) {
 	keys, err := l.read(context.Background())
 	if err == nil {
 		l.id.Revoked.Add(keys...)
-		l.readAt.Store(&r.began)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r.err, l.reading = err, nil
+	r.err = err
+	l.underWay--
+	if err == nil && !l.readSince(r.began) {
+		l.readAt.Store(&r.began)
+	}
+	if l.reading == r {
+		l.reading = nil
+	}
 }
 
 func (l *revocationList) readSince(moment time.Time) bool {
@@ -94,11 +116,16 @@ func (l *revocationList) awaitRead(ctx context.Context, moment time.Time) error 
 	return nil
 }
 
-// awaitFresh returns once the list is young enough to go by.
-func (l *revocationList) awaitFresh(ctx context.Context) error {
-	if !l.readSince(time.Now().Add(-rereadAfter)) {
+// refresh begins a read if the list is getting old.
+func (l *revocationList) refresh() {
+	if !l.readSince(time.Now().Add(-l.gap())) {
 		l.reread()
 	}
+}
+
+// awaitFresh returns once the list is young enough to go by.
+func (l *revocationList) awaitFresh(ctx context.Context) error {
+	l.refresh()
 	return l.awaitRead(ctx, time.Now().Add(-RevokedWithin))
 }
 
@@ -126,11 +153,13 @@ func (l *revocationList) admit(r *http.Request) error {
 }
 
 // follow reads the list at intervals until ctx ends. Callers hear of a failure once the list is too old.
-func (l *revocationList) follow(ctx context.Context, every time.Duration) {
-	for ok := true; ok; ok = parallel.Sleep(ctx, every) {
+func (l *revocationList) follow(ctx context.Context, gap func() time.Duration) {
+	for ok := true; ok; ok = parallel.Sleep(ctx, gap()) {
 		l.reread()
 	}
 }
+
+func (l *revocationList) keepFresh(ctx context.Context) { l.follow(ctx, l.gap) }
 
 // awaitOwnRevocation stops a node that has become useless, so that its next start can pick up a new key.
 func (l *revocationList) awaitOwnRevocation(ctx context.Context, renew func() bool) error {

@@ -21,7 +21,7 @@ import (
 const (
 	selfPath = "/v1/node"
 
-	// answerWithin is how long a node may take to count as up.
+	// answerWithin is how long a node may take to count as up, on a near network.
 	answerWithin = time.Second
 )
 
@@ -78,9 +78,15 @@ func inquire(ctx context.Context, client *wire.Client, directory *config.Directo
 	return layout, reports
 }
 
+// whileAnswering returns a context for a call that needs no quorum.
+func whileAnswering(ctx context.Context, layout config.Layout) (context.Context, context.CancelFunc) {
+	slack := func() time.Duration { return wire.Slack(config.Addresses(layout.Replicas)) }
+	return wire.Within(wire.WithoutSession(ctx), answerWithin, slack)
+}
+
 // askAll returns the reports of the replicas, and then those of the coordinators.
 func askAll(ctx context.Context, client *wire.Client, layout config.Layout) []selfReport {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := whileAnswering(ctx, layout)
 	defer cancel()
 	peers := layout.Peers()
 	reports := make([]selfReport, len(peers))

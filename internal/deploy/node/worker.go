@@ -43,7 +43,7 @@ func newWorker(f *frame) (part, error) {
 func (w workerPart) run(ctx context.Context) error {
 	defer w.Close()
 	defer w.jury.dismiss()
-	go w.revoked.follow(ctx, workerRereadAfter)
+	go w.revoked.follow(ctx, func() time.Duration { return workerRereadAfter })
 	go w.followNews(ctx)
 	dial := dialCoordinator(w.revoked, workerPath)
 	for ctx.Err() == nil {
@@ -59,6 +59,7 @@ func (w workerPart) followNews(ctx context.Context) {
 	client := wire.NewClient(w.revoked.id, pki.Replica)
 	defer client.Close()
 	known := len(w.revoked.id.Revoked.Keys())
+	var failing link.Outage
 	for turn := rand.Uint(); ctx.Err() == nil; {
 		replicas := w.directory.Voters()
 		count, err := api.AwaitRevocationNews(ctx, client, replicas[turn%uint(len(replicas))], known)
@@ -66,12 +67,12 @@ func (w workerPart) followNews(ctx context.Context) {
 			err = w.revoked.awaitRead(ctx, time.Now())
 		}
 		if err == nil {
-			known = count
+			known, failing = count, link.Outage{}
 			continue
 		}
 		turn++
 		client.Close()
-		parallel.Sleep(ctx, rereadAfter)
+		parallel.Sleep(ctx, max(failing.Pause(), rereadAfter))
 	}
 }
 

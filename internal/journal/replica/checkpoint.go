@@ -378,6 +378,7 @@ func (s *store) placed(page *Page) (batch []disk.Record) {
 // installation makes a finished download this replica's state.
 func (c *Core) installation(hard *raftpb.HardState, d *download) update {
 	at := point{offered(d.offer), d.offer.GetSnapshot().GetMetadata().GetTerm()}
+	c.reached.Store(at.Index)
 	atOnce := d.dropped
 	if c.mends() {
 		atOnce = nil // Only the new state can tell whether the source has lost one of them.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -92,9 +93,10 @@ type Core struct {
 	mending  mending
 
 	applied, appliedTerm uint64
-	diskFull             bool  // the last write was refused
-	cramped              bool  // at the last look, the disk had too little room to take proposals
-	failure              error // why the replica has stopped for good
+	reached              atomic.Uint64 // is raised to an entry before anything shows it
+	diskFull             bool          // the last write was refused
+	cramped              bool          // at the last look, the disk had too little room to take proposals
+	failure              error         // why the replica has stopped for good
 }
 
 // peer is what a replica knows about another one.
@@ -149,6 +151,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	c.applied, c.appliedTerm = c.store.checkpoint.Index, c.store.checkpoint.Term
+	c.reached.Store(c.applied)
 	c.caughtUp = c.alone()
 	c.seatPeers()
 	c.doubtBlobs()
@@ -453,6 +456,7 @@ func (c *Core) applyAll(m *raftpb.Message) {
 }
 
 func (c *Core) apply(e *raftpb.Entry) {
+	c.reached.Store(e.GetIndex())
 	c.applied, c.appliedTerm = e.GetIndex(), e.GetTerm()
 	c.store.appliedBytes += len(e.GetData())
 	if e.GetType() == raftpb.EntryConfChange {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -69,6 +70,7 @@ type Node struct {
 	routes   *routes
 	brief    bool
 	uploads  *window
+	trip     atomic.Int64 // in ticks
 
 	running context.Context
 	inbox   chan func(*Core) // work for the one goroutine that may change the Core
@@ -255,6 +257,7 @@ func (n *Node) run(ctx context.Context, core *Core) error {
 			return err
 		}
 		n.publish(core.Status())
+		n.trip.Store(int64(core.tripTicks()))
 	}
 }
 
@@ -392,6 +395,12 @@ func (n *Node) Applied(ctx context.Context) (uint64, error) {
 	index, _ := result.(uint64)
 	return index, err
 }
+
+// Reached returns an entry beyond which nothing has shown yet, in the state machine or the blobs.
+func (n *Node) Reached() uint64 { return n.core.reached.Load() }
+
+// RoundTrip returns the longest to a peer, in whole ticks.
+func (n *Node) RoundTrip() time.Duration { return time.Duration(n.trip.Load()) * TickInterval }
 
 // PutBlobs returns once a majority holds each blob under its SHA-256 hash.
 // Every replica holds them by the time it applies a command proposed after that.

@@ -33,6 +33,8 @@ const MaxCommand = 16 << 20
 var (
 	// ErrLocked means that another process has the data folder open.
 	ErrLocked = disk.ErrLocked
+	// ErrDamaged means that the replica's file is.
+	ErrDamaged = disk.ErrDamaged
 	// ErrNoBlob means that this replica does not hold a blob, or not yet.
 	ErrNoBlob = errors.New("the journal holds no such blob")
 	// ErrMajorityLost means that a replica has a history, and most of the others have none.

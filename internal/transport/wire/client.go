@@ -65,6 +65,14 @@ func (c *Client) After(ready func(context.Context) error) *Client {
 	return c
 }
 
+// Ready waits as each call does first.
+func (c *Client) Ready(ctx context.Context) error {
+	if c.ready == nil {
+		return nil
+	}
+	return c.ready(ctx)
+}
+
 // PeerClient presents id, and talks only to the given server.
 func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
 	return &http.Client{Transport: multiplexed(id, id.PeerTLS(server))}
@@ -129,10 +137,8 @@ func (c *Client) open(ctx context.Context, method, address, path string, body io
 }
 
 func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
-	if c.ready != nil {
-		if err := c.ready(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.Ready(ctx); err != nil {
+		return nil, err
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
 	if err != nil {
@@ -142,9 +148,14 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	if request.ContentLength > frameBytes {
 		request = request.WithContext(c.flows.askForReceipts(ctx, address, request.Header))
 	}
+	answered, began := inSession(request), time.Now()
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, unreachable(address, err)
+	}
+	answered(response)
+	if response.StatusCode != http.StatusServiceUnavailable {
+		noteDistance(address, time.Since(began), response.Header)
 	}
 	return response, nil
 }

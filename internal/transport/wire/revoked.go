@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -95,6 +96,7 @@ func dialTLS(
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
+		began := time.Now()
 		raw, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
@@ -105,6 +107,7 @@ func dialTLS(
 			_ = raw.Close() // The handshake's error says more.
 			return nil, err
 		}
+		noteDistance(address, time.Since(began)/2, nil)
 		holder := id.HolderOf(conn.ConnectionState().PeerCertificates)
 		hangUp := func() { _ = raw.Close() } // Its users see the failure.
 		stopRevoked, stopRenewed := id.Revoked.AfterFunc(holder, hangUp), context.AfterFunc(term, hangUp)
