@@ -67,15 +67,15 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		if wait.Show != nil {
 			wait.Show(next)
 		}
-		switch {
-		case next.Run.Head != last.Run.Head || next.Fraction > furthest:
+		if next.Run.Head != last.Run.Head || next.Fraction > furthest {
 			advanced, looked = time.Now(), time.Now()
 			furthest, look = next.Fraction, nil
-		case wait.Patience == 0 || time.Since(looked) <= wait.Patience/looks:
-		case look == nil:
+		} else if look == nil && wait.Patience != 0 && time.Since(looked) > wait.Patience/looks {
 			look = make(chan bool, 1)
 			go func(found chan<- bool) { found <- s.Computing(ctx) }(look)
-		case len(look) == 0:
+		}
+		switch {
+		case look == nil, len(look) == 0 && time.Since(advanced) <= wait.Patience:
 		case <-look:
 			advanced, looked = time.Now(), time.Now()
 			look = nil

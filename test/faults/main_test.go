@@ -21,6 +21,7 @@ import (
 	_ "halvard.example/rollcall/internal/cli" // so that `go test` forgets a pass when the product changes
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
+	"halvard.example/rollcall/test/faults/rig"
 )
 
 var (
@@ -31,6 +32,7 @@ var (
 		"keep the fault-free runs in this folder, for later tests with the same binary")
 	seedFlag     = flag.Uint64("seed", 1, "the first seed")
 	durationFlag = flag.Duration("duration", 10*time.Second, "how long the clients keep a cluster under load")
+	tripFlag     = flag.Duration("round-trip", 0, "put the replicas so far apart")
 	patienceFlag = flag.Duration("patience", time.Minute, "how long a healed cluster may take to finish its runs")
 )
 
@@ -58,6 +60,8 @@ type bench struct {
 	files  *clients.Files
 	truth  *clients.Reference
 	cores  int // that each of its clusters keeps from the other tests; at least one
+	// distance is that of its clusters, unless -round-trip gives one.
+	distance rig.Distance
 }
 
 // newBench takes the plan and population from a folder, unless flags name others.
@@ -89,8 +93,12 @@ func absolute(t *testing.T, path string) string {
 	return path
 }
 
+func (b *bench) roundTrip() time.Duration { return cmp.Or(*tripFlag, b.distance.RoundTrip) }
+
 func (b *bench) newSession(timeout time.Duration, members ...*clients.Member) *clients.Session {
+	const trips = 12 // which a rehearsal may take
 	now := time.Now()
+	timeout += trips * b.roundTrip()
 	return &clients.Session{
 		Binary: b.binary, Files: b.files, Members: members,
 		Prefix: fmt.Sprintf("t%d", now.Unix()), Timeout: timeout, Start: now,

@@ -123,6 +123,7 @@ func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluste
 func (b *bench) startSized(t *testing.T, dir string, size rig.Size) *rig.Cluster {
 	t.Helper()
 	b.reserveCores(t)
+	size.Distance = rig.Distance{RoundTrip: b.roundTrip(), Loss: b.distance.Loss}
 	cluster, err := rig.Start(b.binary, dir, size)
 	if err != nil {
 		t.Fatal(err)

@@ -106,7 +106,11 @@ func (c *Core) checkpoint() {
 			c.store.freed = c.store.freed || freed
 			return
 		}
+		before := c.store.savedRoster.Version
 		c.stopOn(change.done())
+		if now := c.store.savedRoster; now.Version > before {
+			c.cfg.Log.Info("the members have changed", "voters", now.Names(Voter), "learners", now.Names(Learner))
+		}
 		c.tidy(nil, freed) // A download may have been given up.
 	})
 }

@@ -50,12 +50,12 @@ func (c *Core) backOff() {
 	c.timer.due += c.exchangeTicks()
 }
 
-// relax follows a sign that there is a leader. A lost packet holds its heartbeats up for a round trip or two.
+// relax follows a sign that there is a leader. A lost packet holds its heartbeats up for a round trip or so.
 // A replica whose disk is slower than the majority's lets the others stand first.
 func (c *Core) relax() {
 	c.timer.set(c.cfg.Random, electionTicks)
 	c.timer.grace = 0
-	c.timer.due += 2 * c.tripTicks()
+	c.timer.due += c.tripTicks()
 	if c.saving.took > 0 {
 		c.timer.due += min(max(c.saving.took-c.quorumWriteTicks(), 0), electionTicks)
 	}
@@ -72,7 +72,7 @@ func (c *Core) tickElection() {
 		return
 	}
 	c.timer.silence++
-	if c.timer.silence >= loyaltyTicks+2*c.tripTicks() {
+	if c.timer.silence >= loyaltyTicks+c.tripTicks() {
 		c.forgetLeader()
 	}
 	switch {

@@ -164,7 +164,6 @@ func (c *Core) applyChange(e *raftpb.Entry) {
 	c.raft.ApplyConfChange(change)
 	c.store.seat(next)
 	c.seatPeers()
-	c.cfg.Log.Info("the members have changed", "voters", next.Names(Voter), "learners", next.Names(Learner))
 	if leader != nil && c.removed(leader.name) {
 		c.forgetLeader()
 		c.timer.hurry(c.cfg.Random)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halvard.example/rollcall/test/faults/record"
 )
 
@@ -34,6 +36,25 @@ func (l *Load) Settle(ctx context.Context) error {
 		}
 	}
 	return errors.Join(auditor.Audit(ctx, last.Run, l.Files.Script.Last()), l.auditGuests(ctx), l.auditStudy(ctx))
+}
+
+// SettleFromAfar is Settle where round trips are long. It audits all runs at once, and asks no questions of the
+// last one, since a search takes hundreds of round trips.
+func (l *Load) SettleFromAfar(ctx context.Context) error {
+	auditor := l.Client("auditor", 0)
+	var group errgroup.Group
+	for _, run := range l.runNames() {
+		group.Go(func() error { return auditor.Audit(ctx, run) })
+	}
+	group.Go(func() error {
+		last := auditor.Command(ctx, l.newStudy("last"))
+		if last.Outcome != record.Done {
+			return fmt.Errorf("no progress: %v", last)
+		}
+		return auditor.Audit(ctx, last.Run, l.Files.Script.Last())
+	})
+	group.Go(func() error { return errors.Join(l.auditGuests(ctx), l.auditStudy(ctx)) })
+	return group.Wait()
 }
 
 // Audit waits for a run to finish, if it exists, exports some of its phases, and reads its journal from every replica.

@@ -50,7 +50,8 @@ var clusters atomic.Int64
 type Size struct {
 	Replicas, Coordinators, Workers int
 	// Probed gives the replicas and coordinators a port for Probe. The last release has none.
-	Probed bool
+	Probed   bool
+	Distance Distance
 }
 
 // Start starts a cluster in dir. It does not wait until it is ready.
@@ -58,7 +59,7 @@ func Start(binary, dir string, size Size) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{
 		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel, probed: size.Probed,
-		network: network{site: filepath.Join(dir, "site"), changed: make(chan struct{})},
+		network: network{site: filepath.Join(dir, "site"), changed: make(chan struct{}), distance: size.Distance},
 		// With a loopback address of its own, nobody else takes a node's port while the node is down.
 		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
 	}

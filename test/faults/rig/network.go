@@ -30,8 +30,9 @@ import (
 type network struct {
 	site string // the folder of the cluster's authority
 	// keys holds the credentials of each certificate that has called, since a new one takes over its folder.
-	keys    sync.Map
-	repeats atomic.Pointer[repeats]
+	keys     sync.Map
+	repeats  atomic.Pointer[repeats]
+	distance Distance
 
 	mu      sync.Mutex
 	cuts    []*cut
@@ -65,11 +66,21 @@ func (n *network) sever(c cut) (heal func()) {
 	}
 }
 
+// weight is the size of a message. Only the first batch of a replica's stream describes its types, but each counts as
+// if it did, so that one size tells heartbeats from writes.
+func weight(data []byte) int {
+	const typeBytes = 640
+	if bytes.Contains(data, []byte(" (replica-")) && !bytes.Contains(data, []byte("Messages")) {
+		return len(data) + typeBytes
+	}
+	return len(data)
+}
+
 func (n *network) cutBetween(from, to string, data []byte) (*cut, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.cuts {
-		if !slices.Contains(c.from, from) || !slices.Contains(c.to, to) || len(data) <= c.over ||
+		if !slices.Contains(c.from, from) || !slices.Contains(c.to, to) || weight(data) <= c.over ||
 			!bytes.Contains(data, []byte(c.naming)) {
 			continue
 		}
@@ -144,6 +155,8 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	agreed := caller.ConnectionState()
 	from := agreed.PeerCertificates[0].Subject.CommonName
 
+	time.Sleep(2 * n.distance.between(from, to.name)) // The handshakes of TCP and TLS.
+
 	certificate, err := n.credentials(agreed.PeerCertificates[0])
 	if err != nil {
 		to.problem(err)
@@ -160,7 +173,9 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	// When one end closes, what it had sent is still delivered, however late.
 	var directions sync.WaitGroup
 	carry := func(dst *tls.Conn, src io.Reader, from, to string) {
-		_, _ = io.Copy(wire{ctx, n, from, to, n.repeating(from, to, dst)}, src) // any error ends the connection
+		far, stop := n.distance.delay(from, to, src)
+		defer stop()
+		_, _ = io.Copy(wire{ctx, n, from, to, n.repeating(from, to, dst)}, far) // any error ends the connection
 		_ = dst.NetConn().Close()
 	}
 	directions.Go(func() { carry(callee, caller, from, to.name) })

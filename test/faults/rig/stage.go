@@ -150,7 +150,6 @@ func (r Replica) Holds(text string) bool {
 }
 
 // HasAppliedAChange reports whether it has saved other members than the founders.
-// It logs those before it saves them, and answers no read in between.
 func (r Replica) HasAppliedAChange() bool {
 	if !bytes.Contains(r.node.readLog(), []byte("the members have changed")) {
 		return false
