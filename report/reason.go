@@ -167,6 +167,10 @@ func (r Report) Caveats() []string {
 			"They open no gate until `rollcall amend %s --new-model` has judged the run anew.",
 			r.EarlierModel, display.Argument(r.Run)))
 	}
+	if len(r.Overdue) > 0 {
+		caveats = append(caveats, fmt.Sprintf("The step %s is overdue, and the forecast still has it on %s. "+
+			"Record it, or amend the plan.", r.Overdue[0].Step, display.Time(r.Overdue[0].Planned)))
+	}
 	caveats = append(caveats, r.loadCaveats()...)
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)

@@ -31,6 +31,8 @@ type Report struct {
 	Watch Watch `json:"watch,omitempty"`
 	// EarlierModel is the model that sealed these reports, unless that is this release's.
 	EarlierModel string `json:"earlier_model,omitempty"`
+	// Overdue lists the steps of a real rollover whose day has passed when the report is read. No seal covers it.
+	Overdue []Overdue `json:"overdue,omitempty"`
 	// Stopped says why the missing reports will not come, if they will not.
 	Stopped string `json:"stopped,omitempty"`
 	// Seal names these reports, once they are complete and the next step is irreversible. That step names it in turn.
@@ -46,6 +48,12 @@ type Report struct {
 	Phases     []Phase     `json:"phases"`
 	// Forecast holds the phases of the steps that the record of a real rollover has yet to take.
 	Forecast []Phase `json:"forecast,omitempty"`
+}
+
+// Overdue is a step that is not saved, although the day for which it is Planned is over.
+type Overdue struct {
+	Step    string    `json:"step"`
+	Planned time.Time `json:"planned"`
 }
 
 // Basis is what a run's decision rests on, besides what was observed or stated.

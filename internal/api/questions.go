@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -94,6 +95,7 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 	q := readQuery(r)
 	asked := analysis.OwnersQuery{
 		Phase: q.text("phase"), Cause: q.text("cause"), Lasting: q.flag("lasting"), Examples: q.examples(),
+		Now: time.Now().UTC().Truncate(24 * time.Hour),
 	}
 	seed := q.text("seed")
 	if err := q.err(); err != nil {

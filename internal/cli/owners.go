@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,10 @@ func (a *app) ownersCommand() *cobra.Command {
 
 Each resolver counts once, under the worst that happens to it: broken (failing for a day or more
 in a phase, or at its end), at risk, or interrupted (it is known to fail for less). One that fails
-behind a failing cache counts for that cache's owner. A real rollover includes its forecast.`,
+behind a failing cache counts for that cache's owner. A real rollover includes its forecast.
+
+Each owner has a status: open, promised, overdue, contradicted or confirmed. One who has promised
+a fix stays on the list, and so does one whose saved signals lack a key against the forecast.`,
 		Example: `  rollcall owners first --lasting --top 3
   rollcall owners first --phase publish --letters outbox
   rollcall owners first --output owners.csv`,
@@ -69,7 +73,7 @@ behind a failing cache counts for that cache's owner. A real rollover includes i
 }
 
 func (a *app) owners(ctx context.Context, run *records.Run, options ownersOptions) error {
-	options.Examples = examplesPerOwner
+	options.Examples, options.Now = examplesPerOwner, time.Now()
 	if options.letters != "" {
 		options.Examples = analysis.All
 	}
@@ -85,13 +89,14 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 	}
 	if options.letters != "" {
 		letters := analysis.Letters{
-			Run: run.Run, Plan: run.Job.Plan(), Owners: result.Owners, PlayedUntil: result.PlayedUntil,
+			Run: run.Run, Plan: run.Job.Plan(), Owners: analysis.WorthALetter(result.Owners),
+			PlayedUntil: result.PlayedUntil,
 		}
 		write := func(dir string) error { return letters.Write(ctx, dir) }
 		if err := a.output.Folder(options.letters, write); err != nil {
 			return err
 		}
-		a.notef("Wrote %s into %s.", display.Plural(len(result.Owners), "letter"), options.letters)
+		a.notef("Wrote %s into %s.", display.Plural(len(letters.Owners), "letter"), options.letters)
 	}
 	return printWithRows(a, options.out, result.Rows, result, func(s *screen) {
 		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.shown, result.Count)))
@@ -118,7 +123,9 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	causes := map[string]float64{}
 	for i, owner := range shown {
 		cause := owner.Typical.Cause
-		causes[cause] += owner.UserDays
+		if cause != "" {
+			causes[cause] += owner.UserDays
+		}
 		if owner.Typical.Forecast {
 			cause += " (forecast)"
 		}
@@ -128,7 +135,14 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 			owner.Interrupted.Resolvers, cause,
 		})
 	}
-	s.table([]string{">", "owner", ">user-days", ">users", ">broken", ">at risk", ">interrupted", "main cause"}, rows)
+	header := []string{">", "owner", ">user-days", ">users", ">broken", ">at risk", ">interrupted", "main cause"}
+	if slices.ContainsFunc(shown, func(o *analysis.Owner) bool { return o.Status != analysis.Open }) {
+		header = append(header, "status")
+		for i, owner := range shown {
+			rows[i] = append(rows[i], statusCell(owner.Standing))
+		}
+	}
+	s.table(header, rows)
 	if rest := result.Count - len(shown); rest > 0 {
 		s.line(faint("  and " + display.Plural(rest, "more owner")))
 	}
@@ -140,6 +154,17 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	}
 	drawUnknownOwners(s, result.Unknown)
 	drawRemedies(s, report.Ranked(causes))
+}
+
+func statusCell(s analysis.Standing) any {
+	text := s.Status.String()
+	if !s.PromisedBy.IsZero() {
+		text += " (" + s.PromisedBy.Format(time.DateOnly) + ")"
+	}
+	if s.Status >= analysis.Overdue {
+		return bad(text)
+	}
+	return text
 }
 
 func drawUnknownOwners(s *screen, unknown analysis.Tally) {

@@ -49,6 +49,9 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 	var rows [][]any
 	for _, run := range runs {
 		saved := fmt.Sprintf("%d of %d", run.Saved, len(run.Phases)-1)
+		if len(run.Overdue) > 0 {
+			saved += ", " + run.Overdue[0].Step + " overdue"
+		}
 		rows = append(rows, []any{
 			run.Name, run.CreatedAt.UTC().Format(time.DateOnly), run.Resolvers,
 			fmt.Sprint(run.Seed), saved, runState(run), run.Kind(),

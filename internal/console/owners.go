@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -36,6 +37,7 @@ type rankingKey struct {
 
 func (p *pages) owners(ctx context.Context, v *view, query request) (page, error) {
 	asked := analysis.OwnersQuery{Phase: query.Get("phase"), Cause: query.Get("cause"), Lasting: query.Has("lasting")}
+	asked.Now = time.Now().UTC().Truncate(24 * time.Hour)
 	place, err := readPager(query.Values)
 	if err != nil {
 		return page{}, err

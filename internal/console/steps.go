@@ -162,6 +162,9 @@ func runStanding(run journal.Run, p *plan.Plan) standing {
 	case decided.Class == "good" && run.Saved < len(run.Phases)-1:
 		decided.Text += " so far"
 	}
+	if len(run.Overdue) > 0 {
+		decided.Where += " · " + run.Overdue[0].Step + " is overdue"
+	}
 	if run.Model != jobs.Model {
 		decided.Where += " (model " + run.Model + ")"
 	}

@@ -116,6 +116,8 @@ type Run struct {
 	Alarm string `json:"alarm,omitempty"`
 	// Halted says why its computation has stopped, until an operator next asks for its reports.
 	Halted string `json:"halted,omitempty"`
+	// Overdue is set only in a list of runs, as that is read: see OverdueAt.
+	Overdue []report.Overdue `json:"overdue,omitempty"`
 	// Deleted is set in the news of a run's deletion, which has only a name, a version and its Remains besides.
 	Deleted bool `json:"deleted,omitempty"`
 	// Studies holds the latest of each kind.

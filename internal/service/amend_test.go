@@ -252,7 +252,9 @@ func TestAssumptionsStandBesideTheDecision(t *testing.T) {
 	const guessed = "the go rests on what was assumed for want of input"
 	for assumed, gate := range map[string]string{"users": "", "upstream": guessed} {
 		c := realRollover(t, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
-		caveats := must.Have(c.Report(t.Context(), "real")).Caveats()
+		r := must.Have(c.Report(t.Context(), "real"))
+		r.Overdue = nil // That depends on today's date.
+		caveats := r.Caveats()
 		needs := objections(t, c, must.Have(c.Run(t.Context(), "real")))
 		if len(caveats) != 1 || !strings.Contains(caveats[0], "7 resolvers") || needs != gate {
 			t.Errorf("with %s assumed, the caveats are %q and the gate says %q", assumed, caveats, needs)

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"io"
+	"time"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -68,7 +69,11 @@ func (l *Local) Runs(ctx context.Context) ([]journal.Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Runs()
+	runs, err := ledger.Runs()
+	for i := range runs {
+		runs[i].Overdue = runs[i].OverdueAt(time.Now())
+	}
+	return runs, err
 }
 
 // Run implements Service.

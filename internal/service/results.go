@@ -33,7 +33,7 @@ func (l *Local) report(ctx context.Context, run journal.Run) (report.Report, err
 	result := report.Report{
 		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
 		Basis: run.Basis, Seal: run.Approval, Amendments: run.Amendments, Signals: run.Signals, Watch: run.Watch,
-		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals,
+		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals, Overdue: run.OverdueAt(time.Now()),
 	}
 	err := l.object(ctx, run, &result)
 	if err != nil {

@@ -120,7 +120,7 @@ func fileName(rank, owners int, owner string) string {
 	return fmt.Sprintf("%0*d-%s.txt", len(strconv.Itoa(owners)), rank, name)
 }
 
-// An OwnerRow is one line of the ranking as a table: one owner and one cause.
+// An OwnerRow is one line of the ranking as a table: one owner and one cause, or none if it has no trouble.
 type OwnerRow struct {
 	Rank       int64  `json:"rank" parquet:"rank"`
 	Owner      string `json:"owner" parquet:"owner"`
@@ -129,15 +129,20 @@ type OwnerRow struct {
 	Resolvers  int64  `json:"resolvers" parquet:"resolvers"`
 	Users      int64  `json:"users" parquet:"users"`
 	Remedy     string `json:"remedy" parquet:"remedy,dict"`
+	Status     string `json:"status" parquet:"status,dict"`
 }
 
 // Rows returns the ranking as a table.
 func (o *Owners) Rows() []OwnerRow {
 	var rows []OwnerRow
 	for i, owner := range o.Owners {
-		for _, c := range owner.Causes {
+		causes := owner.Causes
+		if len(causes) == 0 {
+			causes = []*OwnerCause{{}}
+		}
+		for _, c := range causes {
 			rows = append(rows, OwnerRow{
-				int64(i + 1), owner.Name, owner.Users, c.Cause, c.Resolvers, c.Users, c.Remedy,
+				int64(i + 1), owner.Name, owner.Users, c.Cause, c.Resolvers, c.Users, c.Remedy, owner.Status.String(),
 			})
 		}
 	}
@@ -146,11 +151,11 @@ func (o *Owners) Rows() []OwnerRow {
 
 // Header implements export.Row.
 func (OwnerRow) Header() []string {
-	return []string{"rank", "owner", "owner_users", "cause", "resolvers", "users", "remedy"}
+	return []string{"rank", "owner", "owner_users", "cause", "resolvers", "users", "remedy", "status"}
 }
 
 // AppendCells implements export.Row.
 func (r OwnerRow) AppendCells(cells []string) []string {
 	return append(cells, fmt.Sprint(r.Rank), r.Owner, fmt.Sprint(r.OwnerUsers),
-		r.Cause, fmt.Sprint(r.Resolvers), fmt.Sprint(r.Users), r.Remedy)
+		r.Cause, fmt.Sprint(r.Resolvers), fmt.Sprint(r.Users), r.Remedy, r.Status)
 }

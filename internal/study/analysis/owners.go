@@ -29,6 +29,8 @@ type OwnersQuery struct {
 	Examples int
 	// ByGroup names the resolvers that have no owner by their groups, as a mend does.
 	ByGroup bool
+	// Now, unless zero, asks for each owner's Standing on that day, and for the owners who have only that.
+	Now time.Time `json:",omitzero"`
 }
 
 // All asks for every resolver of each owner.
@@ -43,7 +45,7 @@ type Owners struct {
 	Forecast []string `json:"forecast,omitempty"`
 	// PlayedUntil is present if the play of overload ended before those phases did. The harm may then be greater.
 	PlayedUntil time.Time `json:"played_until,omitzero"`
-	// Count is the number of owners with a resolver in trouble.
+	// Count is the number of owners with a resolver in trouble, or with a promise.
 	Count int `json:"owner_count"`
 	// Tally sums them all.
 	Tally
@@ -59,6 +61,7 @@ type Owners struct {
 type Owner struct {
 	// Name is empty for the resolvers that have no owner.
 	Name string `json:"owner"`
+	Standing
 	Harm
 	Broken      Tally `json:"broken"`
 	AtRisk      Tally `json:"at_risk"`
@@ -69,7 +72,8 @@ type Owner struct {
 	Causes []*OwnerCause `json:"causes"`
 	// Findings has the resolvers with the most users first, without those behind a cache.
 	Findings []Finding `json:"findings"`
-	// Typical has the first of the Causes, and fails for about the median time.
+	// Typical has the first of the Causes, and fails for about the median time. Without any, it is the largest that
+	// the Standing is for.
 	Typical Finding `json:"typical"`
 
 	// plainName is what look-alikes share.
@@ -122,7 +126,8 @@ func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (owner
 // arrange orders the owners, sums them up and finds the look-alikes.
 func (o *Owners) arrange() {
 	parallel.Sort(o.Owners, func(a, b *Owner) int {
-		if order := mostHarmFirst(&a.Harm, &b.Harm); order != 0 {
+		order := cmp.Or(mostHarmFirst(&a.Harm, &b.Harm), mostUrgentFirst(&a.Standing, &b.Standing))
+		if order != 0 {
 			return order
 		}
 		return strings.Compare(a.Name, b.Name)

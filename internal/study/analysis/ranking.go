@@ -75,6 +75,13 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 		return nil, err
 	}
 	result := r.result()
+	if !query.Now.IsZero() {
+		result.Owners, err = r.giveStatuses(ctx, result.Owners)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.arrange()
 	numbers, err := run.SelectWithForecast(query.Phase)
 	if err == nil {
 		result.PlayedUntil, err = run.PlayedUntil(ctx, numbers)
@@ -236,6 +243,5 @@ func (r *ranking) result() *Owners {
 		result.Owners = append(result.Owners, owners[lane]...)
 		result.Unknown.merge(l.unknown)
 	}
-	result.arrange()
 	return result
 }

@@ -1,0 +1,34 @@
+package population
+
+import "halvard.example/rollcall/keyset"
+
+// A Pledge is how the promises for one resolver stand.
+type Pledge struct {
+	// Due is the first second in which one makes a difference that nobody has seen, or keyset.Never.
+	// It is keyset.Always for one without a date.
+	Due int64
+	// SeenAt is when the resolver was last observed, if that is after the date of some promise. Else it is keyset.Never.
+	SeenAt int64
+}
+
+// HasMends reports whether any owner has promised anything.
+func (r *Roster) HasMends() bool { return len(r.mends) > 0 }
+
+// Pledge returns that of a resolver, and whether any promise takes it in. It draws the resolver into room.
+func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
+	d := s.drawing(i, s.Key(i))
+	mends := s.mendsFor(i, d.key)
+	if mends == 0 {
+		return p, false
+	}
+	var few [4]promise
+	promises, seenAt := s.promises(few[:0], mends, d.key), d.observedAt(room)
+	for k := range room.Behaviours {
+		seenAt = max(seenAt, room.Behaviours[k].lastSeen())
+	}
+	p = Pledge{Due: s.mend(&d, room, mends), SeenAt: keyset.Never}
+	if len(promises) > 0 && seenAt > promises[0].from {
+		p.SeenAt = seenAt
+	}
+	return p, len(promises) > 0
+}
