@@ -63,7 +63,7 @@ func (b *runRecord) amend(c Command, approvers []string) {
 		b.DroppedInDoubt = true
 	}
 	if c.Format >= formatSetbacks {
-		b.LastDecided = b.lastDecided()
+		b.rememberDecisions()
 	}
 	if c.Format >= formatLagByKey {
 		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
@@ -92,11 +92,8 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	if c.Format >= formatTurns {
 		shown.Entry = entry.Hash
 		if !request.Exempt && open.matters() {
-			if c.Format >= formatSharedTurns {
-				b.shareCredit(open.AtStake)
-			}
 			open.Amendment = shown
-			b.Unsettled = append(slices.Clip(b.Unsettled), open)
+			b.leaveUnsettled(c, open)
 		}
 	}
 	if len(request.Loosens) > 0 {

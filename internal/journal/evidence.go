@@ -18,6 +18,14 @@ const clockSlack = 24 * time.Hour
 // IsAhead reports whether a date has surely not come yet at some time of the journal's clock.
 func IsAhead(date, now time.Time) bool { return date.After(now.Add(clockSlack)) }
 
+// timeliness is what is known of when a run's evidence came.
+type timeliness struct {
+	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
+	Timely []int `json:"timely,omitempty"`
+	// Additive lists those that are known to have taken no evidence back.
+	Additive []int `json:"additive,omitempty"`
+}
+
 // An Arrival is a population as it entered a run.
 type Arrival struct {
 	Inputs
@@ -58,16 +66,6 @@ func (b *runRecord) noteTimely(c Command) {
 	}
 	if c.Format >= formatStakes && b.Actual && c.Amend != nil && !c.Amend.TakesBack {
 		b.Additive = append(slices.Clip(b.Additive), entry.Seq)
-	}
-}
-
-// noteForeseen is the rule up to format 3, which remembered one date for all evidence.
-func (b *runRecord) noteForeseen(now time.Time) {
-	switch {
-	case IsAhead(b.LastObserved, now):
-		b.Foreseen = b.LastObserved
-	case b.LastObserved.Before(b.Foreseen):
-		b.Foreseen = time.Time{}
 	}
 }
 

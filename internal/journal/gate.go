@@ -9,6 +9,13 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
+// sealState is what a real rollover's seal rests on beside its reports, and who may have missed a change of it.
+type sealState struct {
+	// Revisions counts the changes that have given a real rollover a new seal.
+	Revisions int     `json:"revisions,omitempty"`
+	SinceStep gateLog `json:"since_step,omitzero"`
+}
+
 // approvalDigits is the length of a run's approval. Operators type it, and know it as the seal.
 const approvalDigits = 16
 

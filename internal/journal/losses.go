@@ -5,6 +5,24 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
+// losses is what a run's amendments have dropped without a reason.
+type losses struct {
+	// Largest is the most that earlier populations have held, since an amendment last gave a reason.
+	Largest Size `json:"largest,omitzero"`
+	// Left counts the resolvers whose ids have been dropped in that time.
+	Left Size `json:"left,omitzero"`
+	// Shed is how far the users of those who stay have fallen in that time, for amendments up to format 4.
+	Shed int64 `json:"shed,omitempty"`
+	// LastLoss is the part of Left that the last change of population added.
+	LastLoss loss `json:"last_loss,omitzero"`
+}
+
+// inheritLosses starts a branch with those of its parent, which going back to an earlier population cannot undo.
+func (b *runRecord) inheritLosses(parent losses) {
+	b.losses = parent
+	b.LastLoss = loss{}
+}
+
 // countLosses adds what an amendment drops to the losses that have no reason yet.
 // A reason answers for the earlier ones only if it was needed for their sum. Otherwise it may be about anything.
 func (b *runRecord) countLosses(c Command) {

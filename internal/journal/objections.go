@@ -111,12 +111,6 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	return all
 }
 
-// turnedWith adds to the run's turns those that a step of format 6 has brought along.
-func (b *runRecord) turnedWith(helped []string) []string {
-	isTurned := func(step string) bool { return slices.Contains(b.Turned, step) }
-	return slices.Concat(b.Turned, slices.DeleteFunc(slices.Clone(helped), isTurned))
-}
-
 func (all *objections) addFound(found Found, dated bool) {
 	if lost := found.LostUsers; lost != nil {
 		all.add(objection{lost.obstacle(), "users lost by " + lost.Largest, dated})

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// A runRecord is all that the ledger keeps about one run.
+// A runRecord is all that the ledger keeps about one run. Its fields are stored in this order, and those of the
+// parts that it embeds as its own.
 type runRecord struct {
 	Run
 	Entries []Entry `json:"entries"`
@@ -13,17 +14,8 @@ type runRecord struct {
 	Driver string `json:"driver"`
 	// Shared is the number of steps that a branch took from its parent.
 	Shared int `json:"shared,omitempty"`
-	// Largest is the most that earlier populations have held, since an amendment last gave a reason.
-	Largest Size `json:"largest,omitzero"`
-	// Left counts the resolvers whose ids have been dropped in that time.
-	Left Size `json:"left,omitzero"`
-	// Shed is how far the users of those who stay have fallen in that time, for amendments up to format 4.
-	Shed int64 `json:"shed,omitempty"`
-	// LastLoss is the part of Left that the last change of population added.
-	LastLoss loss `json:"last_loss,omitzero"`
-	// Revisions counts the changes that have given a real rollover a new seal.
-	Revisions int     `json:"revisions,omitempty"`
-	SinceStep gateLog `json:"since_step,omitzero"`
+	losses
+	sealState
 	// TakenBack holds the version at which each operator last took an approval back.
 	TakenBack map[string]uint64 `json:"taken_back,omitempty"`
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
@@ -40,10 +32,7 @@ type runRecord struct {
 	Echoes []int `json:"echoes,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
 	LastDecided []priorDecision `json:"last_decided,omitempty"`
-	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
-	Timely []int `json:"timely,omitempty"`
-	// Additive lists those that are known to have taken no evidence back.
-	Additive []int `json:"additive,omitempty"`
+	timeliness
 	// SameRoot lists the amendments whose new plan asks nothing else of the root.
 	SameRoot []int `json:"same_root,omitempty"`
 	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
@@ -159,4 +148,12 @@ func lastSafePoint(entries []Entry) *string {
 		superseded = append(superseded, entry.Supersedes...)
 	}
 	return nil
+}
+
+// LastIrreversible returns the phase of the last irreversible step that is saved, or zero.
+func (r Run) LastIrreversible() (phase int) {
+	for phase = r.Saved; phase > 0 && !r.Phases[phase].Irreversible; {
+		phase--
+	}
+	return phase
 }

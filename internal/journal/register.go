@@ -193,8 +193,7 @@ func (l *Ledger) branch(c Command) error {
 		b.Origin = Origin{parent.Name, min(amended.Past(), request.Shared)}
 	}
 	b.Amendments, b.Unsettled = amended.Amendments, amended.Unsettled
-	b.Largest, b.Left = amended.Largest, amended.Left
-	b.Shed = amended.Shed
+	b.inheritLosses(amended.losses)
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)
 	b.aim(c, max(request.Target, request.Shared))

@@ -286,24 +286,6 @@ func (b *runRecord) hasFinding(c Command) bool {
 	return !slices.ContainsFunc(standingOf(append(b.findings(), entries...)).Lagging, lifted)
 }
 
-// standingOfFormat3 is the rule of the commands up to that format, which kept one finding for all keys.
-func standingOfFormat3(so *report.Signals, next report.Signals) *report.Signals {
-	switch {
-	case so == nil:
-		return &next
-	case !so.Lags():
-		if next.Day.Before(so.Day) && (!next.Lags() || 2*so.Sources >= next.Sources) {
-			return so
-		}
-		return &next
-	}
-	unseen := func(key string) bool { return !slices.Contains(next.Keys, key) }
-	if next.Day.Before(so.Day) || 2*next.Sources < so.Sources || slices.ContainsFunc(so.Lagging, unseen) {
-		return so
-	}
-	return &next
-}
-
 // LastSignals returns the latest day of any saved signals, or the zero time.
 func (h History) LastSignals() (last time.Time) {
 	for _, entry := range h.Entries {

@@ -37,7 +37,7 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 		b.redate(c, forecast)
 	}
 	if c.Format >= formatSetbacks && b.Actual {
-		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
+		b.rememberDecisions() // The step drops its phase's forecast.
 	}
 	b.saveStep(c.At, entry)
 	if len(request.Loosened)+len(request.FoundOnDate.Loosened) > 0 {
@@ -51,7 +51,7 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 func (l *Ledger) admit(b *runRecord, c Command) (forecast *runRecord, approvers []string, err error) {
 	if !b.Complete() {
 		if b.Actual && c.Format >= formatSetbacks && c.Format < formatWholeSeals {
-			b.LastDecided = b.lastDecided() // Their refusal leaves this trace, which later entries may show.
+			b.rememberDecisions() // Their refusal leaves this trace, which later entries may show.
 		}
 		return nil, nil, fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
 			c.Step.ID, b.Phases[b.Saved].Step).

@@ -67,6 +67,17 @@ func (u unsettled) turnPhrase(s priorDecision) string {
 	return "may have helped to turn " + turn
 }
 
+// rememberDecisions comes before a change that drops some reports.
+func (b *runRecord) rememberDecisions() { b.LastDecided = b.lastDecided() }
+
+// leaveUnsettled notes an amendment that may yet turn a phase.
+func (b *runRecord) leaveUnsettled(c Command, open unsettled) {
+	if c.Format >= formatSharedTurns {
+		b.shareCredit(open.AtStake)
+	}
+	b.Unsettled = append(slices.Clip(b.Unsettled), open)
+}
+
 // lastDecided lists the phases that are not a go or, if their reports are awaited, were none before.
 func (b *runRecord) lastDecided() (phases []priorDecision) {
 	for i, phase := range b.Phases {

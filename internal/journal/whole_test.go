@@ -79,6 +79,7 @@ func (w *world) anyCommand() journal.Command {
 			{Alarm: &journal.Alarm{Epoch: run.Epoch}}, {Halt: &journal.Halt{Version: run.Version, Reason: "no memory"}},
 			{Delete: &journal.Delete{Runs: []string{c.Run}}}, {ShutOut: &journal.ShutOut{Keys: []string{"key0"}}},
 			{KeepStudy: must.Have(journal.NewKeepStudy("remedy", run.Position(), []byte("{}")))},
+			{Found: &journal.SealedFound{Head: run.Head, Found: journal.Found{Loosened: []string{next}}}},
 			{Recover: true}, {Restored: true}, {Cancel: true}, {Withdraw: true, RequestID: fmt.Sprint(len(w.sent) + 1)},
 		}
 	}

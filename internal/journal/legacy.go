@@ -3,11 +3,14 @@ package journal
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/report"
 )
 
-// Only commands of formats 4 to 6 follow the rules in this file.
+// No command of this release follows the rules in this file. They stay so that old logs replay to the same entries.
+
+// Formats 4 to 6 have setbacks.
 //
 // Other dates are exempt, so they could hide a turn: an amendment that comes while the planned dates are a go may be
 // what makes other dates one. So a real rollover remembers its setbacks: the phases that have been seen to be no go on
@@ -133,14 +136,6 @@ func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
 	}
 }
 
-// LastIrreversible returns the phase of the last irreversible step that is saved, or zero.
-func (r Run) LastIrreversible() (phase int) {
-	for phase = r.Saved; phase > 0 && !r.Phases[phase].Irreversible; {
-		phase--
-	}
-	return phase
-}
-
 // on returns the amendment as it stands if the run has these dates. A rehearsal has none.
 func (u unsettled) on(dates calendar) unsettled {
 	if len(dates) > 0 && !maps.Equal(dates, u.Dates) {
@@ -170,4 +165,38 @@ func (b *runRecord) forgetSetbacks() {
 			}
 		}
 	}
+}
+
+// noteForeseen is the rule up to format 3, which remembered one date for all evidence.
+func (b *runRecord) noteForeseen(now time.Time) {
+	switch {
+	case IsAhead(b.LastObserved, now):
+		b.Foreseen = b.LastObserved
+	case b.LastObserved.Before(b.Foreseen):
+		b.Foreseen = time.Time{}
+	}
+}
+
+// standingOfFormat3 is the rule of the commands up to that format, which kept one finding for all keys.
+func standingOfFormat3(so *report.Signals, next report.Signals) *report.Signals {
+	switch {
+	case so == nil:
+		return &next
+	case !so.Lags():
+		if next.Day.Before(so.Day) && (!next.Lags() || 2*so.Sources >= next.Sources) {
+			return so
+		}
+		return &next
+	}
+	unseen := func(key string) bool { return !slices.Contains(next.Keys, key) }
+	if next.Day.Before(so.Day) || 2*next.Sources < so.Sources || slices.ContainsFunc(so.Lagging, unseen) {
+		return so
+	}
+	return &next
+}
+
+// turnedWith adds to the run's turns those that a step of format 6 has brought along.
+func (b *runRecord) turnedWith(helped []string) []string {
+	isTurned := func(step string) bool { return slices.Contains(b.Turned, step) }
+	return slices.Concat(b.Turned, slices.DeleteFunc(slices.Clone(helped), isTurned))
 }
