@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/load"
 )
 
 // mostFailedPlays is how often a play may fail, as against being lost, with everybody in its crew.
@@ -17,13 +18,12 @@ const mostFailedPlays = 2
 
 // A ledPlay is one that this coordinator has asked a worker to conduct.
 type ledPlay struct {
-	led    *ledRun
-	order  link.Order
-	key    string
-	began  time.Time
-	shards int
-	// records is set for the lottery that those come from.
-	records bool
+	led     *ledRun
+	order   link.Order
+	key     string
+	began   time.Time
+	shards  int
+	lottery load.Lottery
 
 	// The coordinator's lock guards the rest. Workers are named by their instances.
 	conductor string
@@ -40,12 +40,12 @@ func (c *Coordinator) play(
 ) (*engine.Play, error) {
 	order := p.order
 	p.key, p.began = order.PlayKey(from), time.Now()
-	p.records = from.Lottery.Number == 0
+	p.lottery = from.Lottery
 	c.changePlays(func() { c.plays = append(c.plays, p) })
 	defer c.changePlays(func() {
 		c.plays = slices.DeleteFunc(c.plays, func(other *ledPlay) bool { return other == p })
 	})
-	if p.shards >= fewestShardsShared && !p.records {
+	if p.shards >= fewestShardsShared && p.lottery.Number > 0 {
 		parallel.Sleep(ctx, 2*link.Redial) // Plays that are begun together must know of each other.
 	}
 	tell := audience.Tell
@@ -96,8 +96,8 @@ func (c *Coordinator) changePlays(change func()) {
 func (c *Coordinator) attend(
 	ctx context.Context, p *ledPlay, from *engine.Play, audience engine.Audience,
 ) (_ *engine.Play, err error) {
-	brief := link.Brief{Key: p.key, Began: p.began}
-	for brief.Hired = c.hire(p); p.conductor == ""; brief.Hired = c.hire(p) {
+	brief := c.hire(p)
+	for ; p.conductor == ""; brief = c.hire(p) {
 		if !parallel.Sleep(ctx, 2*link.Redial) {
 			return nil, ctx.Err()
 		}
@@ -135,7 +135,8 @@ func (c *Coordinator) attend(
 		if report.Resigned {
 			return nil, link.ErrGone
 		}
-		brief = link.Brief{Key: p.key, Began: p.began, Heard: report.Serial, Hired: c.hire(p)}
+		brief = c.hire(p)
+		brief.Heard = report.Serial
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
@@ -122,21 +123,21 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 	}
 }
 
-// The conductor and its troupes belong to no coordinator.
-func TestALostLeaderCostsThePlayNoTroupe(t *testing.T) {
+// A conductor belongs to no coordinator. Its troupes may still move, since one worker's calls are slow.
+func TestTheNextLeaderFindsTheConductor(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	inCluster(t, 2, 3, func(t *testing.T, c *cluster) {
-		wire := tripwire{meddle: func(*link.Call) { time.Sleep(20 * time.Millisecond) }}
+		wire := tripwire{meddle: func(*link.Call) { parallel.Sleep(c.ctx, 20*time.Millisecond) }}
 		wire.trip = func() { c.node(c.run("storm").Coordinator).stop() }
 		c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
 		c.awaitWorkers(4)
 		c.submit("storm", p, pop, 1)
-		run, cast := c.finish("storm"), 0
+		run, begun := c.finish("storm"), 0
 		for _, name := range []string{"watched", "worker-0", "worker-1", "worker-2"} {
-			cast += c.metric(name, "worker_shards_total", "play")
+			begun += c.metric(name, "worker_plays_total", "")
 		}
-		if cast != 11 || run.Epoch != 2 {
-			t.Errorf("%v of 11 shards were cast, under %d leaders", cast, run.Epoch)
+		if begun != 1 || run.Epoch != 2 {
+			t.Errorf("the play was begun %d times, under %d leaders", begun, run.Epoch)
 		}
 	})
 }

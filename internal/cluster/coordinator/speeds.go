@@ -19,7 +19,7 @@ func (s speeds) of(instance string) float64 {
 
 // learn takes the paces of one round, and the threads of every live worker. It forgets the others.
 func (s speeds) learn(paces []link.Pace, threads map[string]int) {
-	const tooShort = 30 * time.Millisecond
+	const telling = 100 * time.Millisecond
 	for instance := range s {
 		if threads[instance] == 0 {
 			delete(s, instance)
@@ -30,20 +30,18 @@ func (s speeds) learn(paces []link.Pace, threads map[string]int) {
 		sum := sums[p.Instance]
 		sums[p.Instance] = link.Pace{Shards: sum.Shards + p.Shards, Took: sum.Took + p.Took}
 	}
+	var mean time.Duration
 	found, all := map[string]float64{}, []float64(nil)
 	for instance, sum := range sums {
-		if busy := min(threads[instance], sum.Shards); busy > 0 && sum.Took > tooShort {
+		if busy := min(threads[instance], sum.Shards); busy > 0 && sum.Took > 0 {
 			found[instance] = math.Log(float64(sum.Shards) / float64(busy) / sum.Took.Seconds())
-			all = append(all, found[instance])
+			all, mean = append(all, found[instance]), mean+sum.Took/time.Duration(len(sums))
 		}
 	}
 	slices.Sort(all)
+	weight := 0.75 * float64(mean) / float64(mean+telling) // A short round says little.
 	for instance, speed := range found {
-		speed -= all[len(all)/2]
-		if earlier, known := s[instance]; known {
-			speed = (speed + earlier) / 2
-		}
-		s[instance] = speed
+		s[instance] += weight * (speed - all[len(all)/2] - s[instance])
 	}
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
 	leastSpeed = 0.4
+	// mostReserves is how many idle workers a conductor is told of, in case it loses one of its crew.
+	mostReserves = 6
 )
 
 // usefulThreads returns the most that make a play quicker.
@@ -44,19 +47,32 @@ func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 	return max(min(plays, int(memory/(int64(shards)*bytesPerShard+1))), 1)
 }
 
-// threadsWanted gives the records' play all that it can use, and the others equal parts of the rest. The lock is held.
+// threadsWanted gives the records' play all that it can use. The others share the rest, and one with the most load
+// counts twice. The lock is held.
 func (c *Coordinator) threadsWanted(p *ledPlay) int {
 	width, useful := c.machine.Width(p.order.Claim.Run), usefulThreads(p.shards)
-	siblings := c.siblings(p)
 	switch {
 	case p.failures > 0:
 		return useful << min(2*p.failures, 20)
-	case p.records:
+	case p.lottery.Number == 0:
 		return min(useful, width)
-	case slices.ContainsFunc(siblings, func(other *ledPlay) bool { return other.records }):
-		return min(useful, (width-useful)/(len(siblings)-1))
 	}
-	return min(useful, width/len(siblings))
+	parts := 0
+	for _, other := range c.siblings(p) {
+		if other.lottery.Number == 0 {
+			width -= useful
+		} else {
+			parts += other.parts()
+		}
+	}
+	return min(useful, width*p.parts()/parts)
+}
+
+func (p *ledPlay) parts() int {
+	if p.lottery.Most {
+		return 2
+	}
+	return 1
 }
 
 // siblings lists the plays of one's rehearsal, with itself. The lock is held.
@@ -66,12 +82,13 @@ func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
 	})
 }
 
-// hire finds a play a conductor if it has none, and returns the workers that it should add to its crew.
-func (c *Coordinator) hire(p *ledPlay) (hired []link.Hand) {
+// hire finds a play a conductor if it has none, and returns a brief with the workers that it should add to its crew.
+func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	brief := link.Brief{Key: p.key, Began: p.began}
 	if p.conductor == "" && (c.adopt(p) || c.mustWait(p)) || p.conductor != "" && c.expectsWorkers() {
-		return nil
+		return brief
 	}
 	candidates, wanted := c.candidates(p), c.threadsWanted(p)
 	begun := p.conductor != ""
@@ -90,15 +107,19 @@ func (c *Coordinator) hire(p *ledPlay) (hired []link.Hand) {
 		sortCandidates(candidates[1:], candidates[0].Coordinator)
 	}
 	for _, w := range candidates {
-		quickens := threads+w.Threads/2 < wanted && (p.shards >= fewestShardsShared && w.speed >= leastSpeed &&
-			(w.plays == 0 || !begun) || p.failures > 0)
-		if (quickens || lack > 0 || len(p.crew) == 0) && !slices.Contains(p.crew, w.Instance) {
-			hired = append(hired, link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed})
+		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
+		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed
+		quickens := threads+w.Threads/2 < wanted && (useful && (w.plays == 0 || !begun) || p.failures > 0)
+		switch {
+		case slices.Contains(p.crew, w.Instance):
+		case quickens || lack > 0 || len(p.crew) == 0:
+			brief.Hired, p.crew = append(brief.Hired, hand), append(p.crew, w.Instance)
 			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
-			p.crew = append(p.crew, w.Instance)
+		case useful && w.plays == 0 && len(p.crew) > 1 && len(brief.Reserves) < mostReserves:
+			brief.Reserves = append(brief.Reserves, hand)
 		}
 	}
-	return hired
+	return brief
 }
 
 // adopt reports whether a worker is conducting the play already, for an earlier leader. It may be between coordinators.
@@ -114,9 +135,10 @@ func (c *Coordinator) adopt(p *ledPlay) bool {
 	return false
 }
 
-// mustWait keeps a play that has failed apart from its siblings, which may have taken the memory.
+// mustWait gives a lost coordinator's workers time to say what they conduct. It also keeps a play that has failed apart
+// from its siblings, which may have taken the memory.
 func (c *Coordinator) mustWait(p *ledPlay) bool {
-	return slices.ContainsFunc(c.siblings(p), func(other *ledPlay) bool {
+	return c.pool.Regrouping() || slices.ContainsFunc(c.siblings(p), func(other *ledPlay) bool {
 		return other.conductor != "" && p.failures+other.failures > 0
 	})
 }
@@ -124,7 +146,8 @@ func (c *Coordinator) mustWait(p *ledPlay) bool {
 // A candidate is a worker that a play could hire.
 type candidate struct {
 	link.Node
-	speed float64
+	// rank is its speed with the noise left in, which is still the best guess.
+	speed, rank float64
 	// plays counts the others that it works on.
 	plays int
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
@@ -142,6 +165,7 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	seed := xxh3.HashString(p.key)
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: *node, speed: c.speeds.of(node.Instance), lot: xxh3.HashStringSeed(node.Instance, seed)}
+		w.rank = math.Exp(c.speeds[w.Instance])
 		if !m.peer {
 			w.Coordinator = c.node.Name
 		}
@@ -161,9 +185,9 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 func sortCandidates(all []candidate, near string) {
 	worth := func(w *candidate) float64 {
 		if w.Coordinator == near {
-			return 1.2 * w.speed / float64(1+2*w.plays)
+			return 1.1 * w.rank / float64(1+2*w.plays)
 		}
-		return w.speed / float64(1+2*w.plays)
+		return w.rank / float64(1+2*w.plays)
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(worth(&b), worth(&a)), cmp.Compare(b.Memory, a.Memory), cmp.Compare(a.lot, b.lot))

@@ -64,7 +64,7 @@ func handOf(number int) link.Hand {
 
 func (th *theatre) hire(from, to int) {
 	for number := from; number < to; number++ {
-		th.crew.Hire([]link.Hand{handOf(number)})
+		th.crew.Hire([]link.Hand{handOf(number)}, nil)
 	}
 }
 
@@ -199,6 +199,8 @@ func TestEachPositionAnswersEachCueOnceWhateverHappens(t *testing.T) {
 				case 4:
 					workers += random.IntN(4)
 					th.hire(1, workers)
+				case 5:
+					th.crew.Hire(nil, []link.Hand{handOf(random.IntN(30)), handOf(30), handOf(random.IntN(30))})
 				}
 			})
 			if err != nil && !errors.Is(err, crew.ErrResigned) {
@@ -233,6 +235,20 @@ func TestNoWorkerSetsThePace(t *testing.T) {
 	}
 }
 
+func TestReservesTakeALostWorkersPlace(t *testing.T) {
+	inTheatre(t, 8, func(t *testing.T, th *theatre) {
+		th.crew.Hire(nil, []link.Hand{handOf(8), handOf(9), handOf(10)})
+		th.mustPerform(func(frontier int64) {
+			if frontier == exchanges/2 {
+				th.mishap["3"] = gone
+			}
+		})
+		if th.castings != 10 || th.cast["8"] != positions/16 || th.cast["9"] != positions/16 {
+			t.Errorf("they were cast as %v", th.cast)
+		}
+	})
+}
+
 func TestJitterMovesNoTroupe(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	inTheatre(t, 12, func(t *testing.T, th *theatre) {
@@ -242,7 +258,7 @@ func TestJitterMovesNoTroupe(t *testing.T) {
 				th.slowness[fmt.Sprint(random.IntN(12))] = 3
 			}
 		})
-		if th.castings != 12 {
+		if th.castings != 11 { // The conductor of so many has none.
 			t.Errorf("%d troupes were cast", th.castings)
 		}
 	})
@@ -250,7 +266,7 @@ func TestJitterMovesNoTroupe(t *testing.T) {
 
 func TestTroupesAreSizedByThreadsAndSpeed(t *testing.T) {
 	inTheatre(t, 1, func(t *testing.T, th *theatre) {
-		th.crew.Hire([]link.Hand{{Instance: "wide", Threads: 4, Speed: 0.5}})
+		th.crew.Hire([]link.Hand{{Instance: "wide", Threads: 4, Speed: 0.5}}, nil)
 		th.slowness["0"] = 2
 		th.mustPerform(calm)
 		if th.cast["0"] != positions/3 || th.cast["wide"] != 2*positions/3 {

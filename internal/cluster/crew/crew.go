@@ -15,15 +15,16 @@ const (
 	// mostFailures is how often a worker's troupes may fail. After the first time they are cramped.
 	mostFailures = 2
 	// In a crew of more than mostBesideOwn workers, the conductor has enough to do without a troupe.
-	mostBesideOwn = 16
+	mostBesideOwn = 10
 )
 
 // A Crew is the workers that a play may use. Hire and Describe may be called at any time.
 type Crew struct {
 	own *hand
 
-	mu    sync.Mutex
-	hands []*hand
+	mu       sync.Mutex
+	hands    []*hand
+	reserves []link.Hand
 	// changes counts those to who is usable.
 	changes int
 	// home is set once the play is quicker on the conductor alone.
@@ -49,19 +50,41 @@ func New(conductor link.Hand) *Crew {
 	return &Crew{own: own, hands: []*hand{own}}
 }
 
-// Hire adds workers. One who is there already keeps the speed with which it came, lest noise move its troupes.
-func (c *Crew) Hire(hired []link.Hand) {
+// Hire adds workers, and replaces the reserves.
+func (c *Crew) Hire(hired, reserves []link.Hand) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.reserves = reserves
 	for _, next := range hired {
-		switch i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == next.Instance }); {
-		case i < 0:
-			c.hands = append(c.hands, &hand{Hand: next})
-		case c.hands[i].away && !c.hands[i].barred():
-			c.hands[i] = &hand{Hand: next, failures: c.hands[i].failures}
-		}
-		c.changes++
+		c.add(next)
 	}
+}
+
+// add returns nil if the worker is barred, or there already. It then keeps its speed, lest noise move its troupes.
+func (c *Crew) add(next link.Hand) *hand {
+	h := &hand{Hand: next}
+	switch i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == next.Instance }); {
+	case i < 0:
+		c.hands = append(c.hands, h)
+	case c.hands[i].away && !c.hands[i].barred():
+		h.failures, c.hands[i] = c.hands[i].failures, h
+	default:
+		return nil
+	}
+	c.changes++
+	return h
+}
+
+// callUp adds up to so many of the reserves.
+func (c *Crew) callUp(most int) (called []*hand) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for ; len(c.reserves) > 0 && len(called) < most && !c.home; c.reserves = c.reserves[1:] {
+		if h := c.add(c.reserves[0]); h != nil {
+			called = append(called, h)
+		}
+	}
+	return called
 }
 
 func (h *hand) barred() bool { return h.failures >= mostFailures || time.Now().Before(h.barredUntil) }

@@ -12,6 +12,10 @@ import (
 // plays the shared caches again.
 const mostTakers = 4
 
+// heldWeight is for the positions that they have already. Everybody waits for the new troupes, so it matters more that
+// those are small than that all is even.
+const heldWeight = 0.2
+
 // held counts each worker's positions.
 func (c *Company) held() map[*hand]int {
 	held := map[*hand]int{}
@@ -35,14 +39,12 @@ func (c *Company) fill() error {
 	for _, r := range vacant {
 		positions += r.Len()
 	}
-	// After a loss everybody waits for the new troupes, so it matters more that those are small than that all is even.
 	weight := 1.0
-	if !c.evening {
-		slices.SortStableFunc(hands, func(a, b *hand) int {
-			return cmp.Compare(float64(held[a])/a.power(), float64(held[b])/b.power())
-		})
-		takers := mostTakers*len(hands)*positions/c.model.Shards.Len() + 1
-		hands, weight = hands[:min(takers, len(hands))], afreshPart
+	if c.evening || positions == c.model.Shards.Len() {
+		// In this order a worker mostly gets the same resolvers again, and may have some of their work in its caches.
+		slices.SortFunc(hands, func(a, b *hand) int { return cmp.Compare(a.Instance, b.Instance) })
+	} else {
+		hands, weight = c.takers(hands, held, positions), heldWeight
 	}
 	for i, count := range deal(hands, held, weight, positions) {
 		for count > 0 {
@@ -59,6 +61,21 @@ func (c *Company) fill() error {
 	}
 	c.vacant, c.evening = nil, false
 	return nil
+}
+
+// takers returns those who get the positions of lost troupes: two reserves for each worker, or else the least busy.
+func (c *Company) takers(hands []*hand, held map[*hand]int, positions int) []*hand {
+	lost := float64(positions*len(hands)) / float64(c.model.Shards.Len())
+	wanted := int(2*lost + 0.5)
+	called := c.callUp(wanted)
+	if len(called) > 0 && len(called) == wanted {
+		return called
+	}
+	hands = append(called, hands...)
+	slices.SortStableFunc(hands, func(a, b *hand) int {
+		return cmp.Compare(float64(held[a])/a.power(), float64(held[b])/b.power())
+	})
+	return hands[:min(int(mostTakers*lost)+1, len(hands))]
 }
 
 // deal returns how many of some positions each worker should take, so that the last of them has finished soonest.

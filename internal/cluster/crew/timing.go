@@ -60,7 +60,8 @@ type heat struct {
 	paces    []float64
 	slowest  string
 	mostLoad float64
-	casting  bool
+	// casting is set if a troupe is new, and mixed if some begin afresh that are not.
+	casting, mixed bool
 }
 
 type runner struct {
@@ -78,6 +79,7 @@ func newHeat(seats []*seat, afresh bool) heat {
 		r, load := cmp.Or(h.runners[s.hand], new(runner)), float64(s.Shards.Len())/s.hand.power()
 		if afresh && s.cast {
 			load *= afreshPart
+			h.mixed = true
 		}
 		r.load, r.awaited = r.load+load, r.awaited+1
 		h.runners[s.hand] = r
@@ -113,8 +115,11 @@ func (h *heat) usual() time.Duration { return seconds(h.pace() * h.mostLoad) }
 // due returns when a worker becomes later than the others would be if they had its troupes too, with some to spare.
 func (c *Company) due(x *exchange) time.Duration {
 	const spare, jitter = 1.2, 5 * time.Millisecond
-	workers := float64(len(x.runners))
-	return time.Duration(float64(x.usual())*spare*workers/max(workers-1, 1)) + jitter
+	workers, usual := float64(len(x.runners)), x.usual()
+	if x.mixed { // The others' pace then says little of a new troupe's.
+		usual = max(usual, seconds(c.catchUp*x.mostLoad))
+	}
+	return time.Duration(float64(usual)*spare*workers/max(workers-1, 1)) + jitter
 }
 
 // hurry is called now and then while answers are awaited.
@@ -129,7 +134,7 @@ func (c *Company) hurry(x *exchange) {
 	if pace == 0 {
 		return
 	}
-	if x.casting {
+	if x.casting && !x.mixed {
 		c.catchUp = pace
 	}
 	due, held := c.due(x), c.held()
@@ -153,8 +158,10 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	for h, r := range x.runners {
 		h.lag = max(h.lag+r.took-due, 0)
 	}
-	if x.casting {
+	if x.casting && !x.mixed {
 		c.catchUp = cmp.Or(pace, c.catchUp)
+	}
+	if x.cue.Afresh {
 		return
 	}
 	worst, best := c.loads()

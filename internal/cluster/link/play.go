@@ -17,8 +17,8 @@ type Brief struct {
 	Began time.Time
 	// Play is the packed engine.Play. Without it, a worker that is not conducting it answers ErrGone.
 	Play []byte
-	// Hired holds workers to add to the crew.
-	Hired []Hand
+	// Hired holds workers to add to the crew. Reserves holds idle ones, who may take the place of any that it loses.
+	Hired, Reserves []Hand
 	// Heard is the Serial of the last report that told a play.
 	Heard int
 	// Stop says that the play is no longer needed.

@@ -75,10 +75,11 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	if p != nil {
 		p.lease.Reset(orphanLife)
 		p.order.Store(&order)
-		p.crew.Hire(brief.Hired)
+		p.crew.Hire(brief.Hired, brief.Reserves)
 		return p, nil
 	}
 	w.engage(&order)
+	w.conducted.Inc()
 	w.log.Log(context.Background(), order.LogLevel(), "conducting a play",
 		"run", order.Claim.Run, "play", from.String())
 	own := link.Hand{Name: w.node.Name, Instance: w.node.Instance, Threads: w.node.Threads, Speed: 1}
@@ -91,10 +92,11 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	context.AfterFunc(life, p.end)
 	p.order.Store(&order)
 	p.told.Store(&telling{play: from})
-	p.crew.Hire(brief.Hired)
+	p.crew.Hire(brief.Hired, brief.Reserves)
 	w.plays.byKey[brief.Key] = p
 	go func() {
 		defer close(p.over)
+		w.inputs.current().Send(link.Message{Status: w.status()}) // A heartbeat could be too late for the next leader.
 		p.failure = parallel.Catch(func() error { return p.conduct(life, from) })
 		if panicked, ok := errors.AsType[*parallel.Panic](p.failure); ok {
 			w.log.Error("a play panicked", "error", p.failure, "stack", string(panicked.Stack))

@@ -80,6 +80,7 @@ type Worker struct {
 	// stranding is signalled when that becomes true.
 	stranding chan struct{}
 	shards    *prometheus.CounterVec
+	conducted prometheus.Counter
 }
 
 // New opens the worker's folder.
@@ -120,6 +121,9 @@ func (w *Worker) measure(metrics promauto.Factory) {
 	w.shards = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "rollcall_worker_shards_total", Help: "Shards computed, for a round, a play or a lost verdict block.",
 	}, []string{"purpose"})
+	w.conducted = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "rollcall_worker_plays_total", Help: "Plays that it has begun to conduct.",
+	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rollcall_worker_block_bytes", Help: "Verdict blocks on disk.",
 	}, func() float64 { return float64(w.blocks.Size()) })
