@@ -77,10 +77,15 @@ func company(config troupe.Config, random *rand.Rand) play.Cast {
 // hold plays to the end. Now and then it goes on from what was saved, with another cast.
 func hold(t *testing.T, config troupe.Config, seed uint64) *play.Play {
 	t.Helper()
+	return holdWith(t, config, seed, false)
+}
+
+func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bool) *play.Play {
+	t.Helper()
 	root, random := config.Root, rand.New(rand.NewPCG(seed, 0))
 	stage := play.Stage{
 		Schedule: config.Schedule, Resolvers: config.Roster.Len(), Cast: company(config, random),
-		Slack: func() int { return 1 << (seed % 7) }, Room: config.Room,
+		Slack: func() int { return 1 << (seed % 7) }, Room: config.Room, WithoutFigures: withoutFigures,
 	}
 	p := play.New(stage, config.Lottery, root.Origin)
 	for rounds := 0; p.Reached < root.End; rounds++ {
@@ -247,6 +252,21 @@ func TestACheckpointKeepsItsOwnCourse(t *testing.T) {
 	stage.Threads, stage.Room = 1, 1<<28
 	stage.Lottery = load.Lottery{Number: 1, Most: true}
 	compare(t, stage, seed)
+}
+
+func TestPlaysWithoutFiguresEndAlike(t *testing.T) {
+	for seed := range uint64(4) {
+		p, people := storm.Any(seed).Load(t)
+		stage := stageOf(p, people, seed)
+		stage.Threads, stage.Room = 2, 1<<26
+		want, one := hold(t, stage, seed), holdWith(t, stage, seed, true)
+		if one.Progress != want.Progress || one.Dropped() != want.Dropped() {
+			t.Errorf("seed %d: %+v, want %+v, or only one has drops", seed, one.Progress, want.Progress)
+		}
+		if diff := cmp.Diff(one.Save(), holdWith(t, stage, ^seed, true).Save()); diff != "" {
+			t.Errorf("seed %d: two plays save other things:\n%s", seed, diff)
+		}
+	}
 }
 
 func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {

@@ -27,6 +27,7 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 	}
 	for _, s := range p.sites {
 		copy(s.gauge.Meters, saved.Gauges[s.number].Clone()) // It may have been saved with other later phases.
+		s.dropped = s.gauge.Dropped()
 		// The frontier's page may have shares to correct, and its earlier drops bear on its events.
 		s.pageAt(s.first).watched = true
 		s.build(saved.Reached + 1)
