@@ -164,16 +164,27 @@ func (t *Troupe) deal(lists [][]role) {
 	}
 	tier := make([]*part, max(min(count/fewestInPart+1, t.Threads), neighbours*len(hands)/(mostInPart-neighbours)+1))
 	parallel.For(len(tier), func(number int) {
-		actors := 0
-		for i := number; i < len(hands); i += len(tier) {
-			actors += len(hands[i])
+		own, actors := handsOf(hands, number, len(tier)), 0
+		for _, hand := range own {
+			actors += len(hand)
 		}
 		tier[number] = newPart(t, actors, len(tier))
-		for i := number; i < len(hands); i += len(tier) {
-			for _, r := range hands[i] {
+		for _, hand := range own {
+			for _, r := range hand {
 				tier[number].add(r)
 			}
 		}
 	})
 	t.tiers = append(t.tiers, tier)
+}
+
+// handsOf returns those of one of so many parts. Each round begins with a part that is drawn: a portion is in the order
+// of its kinds, and may have just one hand for each part.
+func handsOf(hands [][]role, number, parts int) (own [][]role) {
+	for first := 0; first < len(hands); first += parts {
+		if i := first + (number+int(draw.Key(0).Below(int64(first), int64(parts))))%parts; i < len(hands) {
+			own = append(own, hands[i])
+		}
+	}
+	return own
 }
