@@ -16,6 +16,8 @@ type automaton struct {
 	mutex   sync.Mutex
 	classes map[resolver.Class]*class
 	views   map[view]uint16
+	// conditions holds the edges of crossings. They say only what the caches' sets must be like, and so are few.
+	conditions sync.Map
 	// nodes holds those of all classes, by their hash. It is nil until a class has its quorum.
 	nodes atomic.Pointer[buckets]
 	// numbered holds those that a Runner has been at, from place one on. It only grows.
@@ -202,6 +204,12 @@ type edge struct {
 	period, lead int32
 	resolver.Effect
 	ranges ranges
+}
+
+// shared returns the one among the conditions that is like an edge. Each of its own would be a wait for memory.
+func (a *automaton) shared(e *edge) *edge {
+	known, _ := a.conditions.LoadOrStore(*e, e)
+	return known.(*edge)
 }
 
 // A fork is how an event goes for those who ask some sites first, where that makes a difference.

@@ -22,7 +22,12 @@ type history struct {
 	lapses   resolver.Lapses
 	renewal  resolver.Renewal
 	silences resolver.Silences
+	// kept holds what it keeps in each phase, if the Scene has played it.
+	kept []resolver.Kept
 }
+
+// Keeps implements resolver.Keeper.
+func (h *history) Keeps(phase int) resolver.Kept { return h.kept[phase] }
 
 // Lapses implements resolver.Upstream.
 func (h *history) Lapses() *resolver.Lapses { return &h.lapses }

@@ -137,10 +137,12 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	if err != nil {
 		return err
 	}
+	keeperOf := p.keeperOf
 	if p.history != nil {
 		p.history.cut(&Checkpoint{})
+		keeperOf = nil
 	}
-	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, key, b, p.Scene.Cache, p.keeperOf); err != nil {
+	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, key, b, p.Scene.Cache, keeperOf); err != nil {
 		return err
 	}
 	p.final, p.end = final, end

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 // Root is a world, with the outlook of each site and what has been learned of its resolvers.
@@ -54,7 +55,7 @@ type Scene struct {
 	// Cache returns the resolver at an index among somebody's upstreams.
 	Cache func(index int) (*population.Resolver, error)
 
-	histories, keepers sync.Map
+	histories sync.Map
 	// lender, unless nil, has the histories.
 	lender *Scene
 }
@@ -91,51 +92,30 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 		if !cache.Opaque {
 			p, _ := cachePlayers.Get().(*Player)
 			defer putAway(p)
-			*p = Player{Scene: s, Interrupted: client.Interrupted, Allocate: client.Allocate}
-			p.history = newHistory(s.World)
+			p.Scene, p.history = s, newHistory(s.World)
+			p.Interrupted, p.Allocate = client.Interrupted, client.Allocate
+			p.Account.Counted = verdict.AnyFailure
 			if err := p.Play(cache.Key, &cache.Behaviours[met.Behaviour]); err != nil {
 				return nil, err
 			}
 			once.history = p.history
+			once.history.kept = make([]resolver.Kept, len(p.Account.Records))
+			for phase := range once.history.kept {
+				once.history.kept[phase] = p.Account.Keeps(phase)
+			}
 		}
 		once.played.Store(true)
 	}
 	return once.history, nil
 }
 
-// keeper holds what a cache keeps in each phase.
-type keeper []resolver.Kept
-
-func (k keeper) Keeps(phase int) resolver.Kept { return k[phase] }
-
-// keeperOf plays a cache for its own account, which a history lacks.
-func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) {
-	s := p.Scene
-	known, ok := s.keepers.Load(met)
-	if !ok {
-		cache, err := s.Cache(int(met.Index))
-		if err != nil {
-			return nil, err
-		}
-		own, _ := cachePlayers.Get().(*Player)
-		defer putAway(own)
-		*own = Player{Scene: s, Account: new(resolver.Account), Interrupted: p.Interrupted, Allocate: p.Allocate}
-		if err := own.Play(cache.Key, &cache.Behaviours[met.Behaviour]); err != nil {
-			return nil, err
-		}
-		keys := make(keeper, len(own.Account.Records))
-		for phase := range keys {
-			keys[phase] = own.Account.Keeps(phase)
-		}
-		known, _ = s.keepers.LoadOrStore(met, keys)
-	}
-	return known.(keeper), nil
-}
+// keeperOf returns the history of a cache that the Scene plays.
+func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) { return p.historyOf(met) }
 
 // cachePlayers holds spare ones. A player is larger than most histories, and its garbage would crowd a small budget.
-var cachePlayers = sync.Pool{New: func() any { return new(Player) }}
+var cachePlayers = sync.Pool{New: func() any { return &Player{Account: new(resolver.Account)} }}
 
 func putAway(p *Player) {
-	*p = Player{}
+	*p = Player{Account: &resolver.Account{Records: p.Account.Records, Failures: p.Account.Failures}}
 	cachePlayers.Put(p)
 }

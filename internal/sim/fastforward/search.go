@@ -39,8 +39,14 @@ func (p *Player) findLull(from *lull, t turn, now int64) placed {
 	s.traits = from.traits
 	s.found = placed{from: keyset.Always, until: keyset.Never, edge: &edge{asks: len(p.r.Upstreams) > 0}}
 	s.found.ranges = resolver.AnyRanges
+	s.run(t)
+	s.found.edge = p.Scene.automaton.shared(s.found.edge)
+	return s.found
+}
+
+func (s *search) run(t turn) {
 	if !s.enter(t) {
-		return s.found
+		return
 	}
 	var entry *edge
 	if t >= started {
@@ -50,20 +56,19 @@ func (p *Player) findLull(from *lull, t turn, now int64) placed {
 		s.aging = false
 	}
 	if !s.complete() {
-		return s.found
+		return
 	}
 	if c := s.crossingTo(func(int) bool { return true }); c != nil {
-		c.entry, c.shows = entry, c.lull.on != from.on || c.lull.failure != from.failure
+		c.entry, c.shows = entry, c.lull.on != s.from.on || c.lull.failure != s.from.failure
 		for _, e := range s.entries {
 			c.entering.add(s.class, e)
 		}
 		s.settle(c)
 		s.found.crossing = c
-		if t == onward && len(p.r.Upstreams) == 0 {
+		if t == onward && len(s.r.Upstreams) == 0 {
 			s.joinNext()
 		}
 	}
-	return s.found
 }
 
 // joinNext prolongs a brief crossing by the next, if that is brief too and stays in its lull.

@@ -46,7 +46,8 @@ type Account struct {
 	failingSince int64
 	unplayed     unplayed
 	crowded      []keyset.Span
-	untimed      []untimedDoubt
+	// untimed begins with the latest.
+	untimed []untimedDoubt
 	// gaps covers those in which its settings, or a cache's, changed at an unknown time. It may be empty.
 	gaps keyset.Span
 	// servedUntil is the end of the last time in which it surely got the root's key sets.

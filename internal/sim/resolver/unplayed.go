@@ -38,7 +38,7 @@ type unplayed struct {
 // CacheAt returns the resolver at an index among somebody's upstreams.
 type CacheAt func(index int) (*population.Resolver, error)
 
-// Expect tells the Account of the behaviour that comes next.
+// Expect tells the Account of the behaviour that comes next. Without keeperOf it is good only for what that Keeps.
 func (c *Account) Expect(
 	w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf,
 ) error {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -219,7 +220,7 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 // expectHazards lists the doubts of the behaviour that comes next.
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
-	if len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
+	if keeperOf == nil || len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
 		return nil
 	}
 	var room [8]fetcher
@@ -240,6 +241,7 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 			}
 		}
 	}
+	slices.SortFunc(c.untimed, func(a, b untimedDoubt) int { return cmp.Compare(b.From, a.From) })
 	return err
 }
 
@@ -494,14 +496,17 @@ func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.
 }
 
 // untimedAt returns the causes of which a timer that the model lacks may fail it in a second, and until when.
+// It forgets the doubts that are over by then, or do nothing.
 func (c *Account) untimedAt(now int64) (causes verdict.CauseSet, until int64) {
 	until = keyset.Never
-	for _, d := range c.untimed {
-		switch {
+	for i := len(c.untimed) - 1; i >= 0; i-- {
+		switch d := &c.untimed[i]; {
 		case now < d.From:
-			until = min(until, d.From)
+			return causes, min(until, d.From)
 		case now < d.To && d.applies():
 			causes, until = causes|d.causes, min(until, d.To)
+		default:
+			c.untimed = slices.Delete(c.untimed, i, i+1)
 		}
 	}
 	return causes, until
