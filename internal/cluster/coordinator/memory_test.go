@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -55,6 +57,37 @@ func TestARunThatIsInterruptedForMemoryWaitsItsTurnAndFinishes(t *testing.T) {
 		c.startWorker("worker")
 		c.finish("older")
 		c.finishExample()
+	})
+}
+
+// In one process, a troupe's memory is the leader's too. The ballast stands for a troupe that is not cramped.
+func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
+	const room = 256 << 20
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for the guard's last look
+		c.node(first).stop()
+		c.guard = guardWithRoomFor(room)
+		c.startCoordinator(first)
+		var cramped []bool
+		var ballast []byte
+		wire := tripwire{trip: func() {}, meddle: func(call *link.Call) {
+			ballast = nil
+			if play := playOf(call); play != nil {
+				cramped = append(cramped, play.Cramped)
+				if !play.Cramped {
+					ballast, call.Ticket = make([]byte, room*5/4), 0 // It is never answered.
+					runtime.GC()
+				}
+			}
+		}}
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.awaitWorkers(1)
+		c.submit("storm", p, pop, 1)
+		c.finish("storm")
+		if !slices.Equal(cramped, []bool{false, true}) || ballast != nil {
+			t.Errorf("the plays were cramped: %v", cramped)
+		}
 	})
 }
 

@@ -56,6 +56,11 @@ func (c *Coordinator) withinBudget(
 	if errors.Is(err, memory.ErrTooLarge) && c.forgetLatest(run.Name) { // The workers may have room for it.
 		err = c.config.Memory.Do(ctx, job, 1, compute)
 	}
+	// In one process with its worker, it is given up together with a troupe that could do with less.
+	if _, theirs := errors.AsType[workersError](err); !theirs && errors.Is(err, memory.ErrTooLarge) &&
+		!led.cramped.Swap(true) {
+		err = c.config.Memory.Do(ctx, job, 1, compute)
+	}
 	return seals, err
 }
 
@@ -176,6 +181,7 @@ func (c *Coordinator) drive(
 	order := c.orderFor(ctx, run)
 	meter := &link.Meter{Tell: led.advance}
 	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.Advance
+	rehearsal.Cramped = led.cramped.Load()
 	var briefed atomic.Bool
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		led.alone.end()

@@ -18,7 +18,7 @@ var errSpread = errors.New("the run is to be spread over the workers")
 func (c *Coordinator) whole(
 	ctx context.Context, run lead.Computation, first int, led *ledRun,
 ) (phases []report.Phase, _ []engine.Shares, _ error) {
-	if !run.Whole || led.recalled.Err() != nil {
+	if !run.Whole || led.recalled.Err() != nil || led.cramped.Load() {
 		return nil, nil, errSpread
 	}
 	ctx, stop := led.untilDisplaced(ctx)
