@@ -167,12 +167,44 @@ func (g *Gauge) Pass(span keyset.Span, o *Offered) {
 		if !g.ample {
 			udp, tcp = g.regime.ServeEach(o)
 		}
-		part := keyset.Span{From: span.From, To: min(span.To, g.until)}
-		tries, floods := o.Tries.OverUDP(), o.Floods.OverUDP()
-		g.passLane(keyset.UDP, reading{part, tries + floods}, floods, udp)
-		tries, floods = o.Tries.OverTCP(udp), o.Floods.OverTCP(udp)
-		g.passLane(keyset.TCP, reading{part, tries + floods}, floods, tcp)
-		span.From = part.To
+		var served Served
+		served.Set(keyset.Span{From: span.From, To: min(span.To, g.until)}, o, udp, tcp)
+		g.passLanes(served.Span, &served)
+		span.From = served.To
+	}
+}
+
+// Served is what reaches each transport in some seconds, and their shares.
+type Served struct {
+	keyset.Span
+	tries, floods [keyset.Transports]Rate
+	shares        [keyset.Transports]Share
+	// allOverTCP is the floods that would reach TCP if UDP dropped none.
+	allOverTCP Rate
+}
+
+// Set works that out from their load.
+func (s *Served) Set(span keyset.Span, o *Offered, udp, tcp Share) {
+	s.Span, s.allOverTCP = span, o.Floods.OverTCP(All)
+	s.tries[keyset.UDP], s.floods[keyset.UDP] = o.Tries.OverUDP(), o.Floods.OverUDP()
+	s.tries[keyset.TCP], s.floods[keyset.TCP] = o.Tries.OverTCP(udp), o.Floods.OverTCP(udp)
+	s.shares[keyset.UDP], s.shares[keyset.TCP] = udp, tcp
+}
+
+// PassServed is Pass for a gauge that is never ample.
+func (g *Gauge) PassServed(s *Served) {
+	for from := s.From; from < s.To; from = g.until {
+		if from >= g.until {
+			g.reach(from, &Traffic{OverUDP - 1: s.floods[keyset.UDP], OverTCP - 1: s.allOverTCP})
+		}
+		g.passLanes(keyset.Span{From: from, To: min(s.To, g.until)}, s)
+	}
+}
+
+func (g *Gauge) passLanes(span keyset.Span, s *Served) {
+	for transport := range keyset.Transports {
+		floods := s.floods[transport]
+		g.passLane(transport, reading{span, s.tries[transport] + floods}, floods, s.shares[transport])
 	}
 }
 

@@ -167,28 +167,3 @@ func (b *block) events(span keyset.Span) int64 {
 	}
 	return events
 }
-
-// read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.
-func (b *block) read(s *site, span keyset.Span) {
-	const floodsPerTry = 4
-	if b.losing == (load.Seconds{}) {
-		return
-	}
-	suspects := b.tried
-	suspects.Meet(&b.losing)
-	for e := range b.excesses(s.Schedule, span, &suspects) {
-		if !b.losing.Has(e.from) {
-			continue
-		}
-		stretch := keyset.Span{From: b.zero + e.from, To: b.zero + e.to}
-		if !s.WithoutFigures {
-			s.gauge.Pass(stretch, &e.Offered)
-		} else if !s.dropped {
-			s.gauge.Pass(keyset.Span{From: stretch.From, To: stretch.From + 1}, &e.Offered)
-			s.dropped = s.gauge.Dropped()
-		}
-		if tries := e.Tries.Sum(); floodsPerTry*tries > e.Floods.Sum() {
-			s.storms.add(stretch, tries.Whole())
-		}
-	}
-}

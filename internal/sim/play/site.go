@@ -39,6 +39,9 @@ type site struct {
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
 	storms          storms
+	// final and extracts are room for read.
+	final    []*block
+	extracts []extract
 }
 
 type page struct {
@@ -265,12 +268,9 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 	return stale
 }
 
-// read gives the gauge some final seconds, and drops the pages before their end.
-func (s *site) read(span keyset.Span) {
-	for b, part := range s.blocksIn(span) {
-		b.read(s, part)
-	}
-	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
+// dropPages does so with those before a second's.
+func (s *site) dropPages(second int64) {
+	for ; len(s.pages) > 0 && s.first < second>>load.PageBits; s.first++ {
 		page := s.pages[0]
 		for transport, step := range page.boundSteps {
 			s.bounds[transport] += step
@@ -282,6 +282,6 @@ func (s *site) read(span keyset.Span) {
 		}
 		s.pages = s.pages[1:]
 	}
-	s.first = span.To >> load.PageBits
+	s.first = second >> load.PageBits
 	s.built = max(s.built, s.first)
 }
