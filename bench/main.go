@@ -47,7 +47,7 @@ func main() {
 	flag.IntVar(&s.seeds, "seeds", 20, "seeds for each of the sweep's 50 dates")
 	flag.IntVar(&s.sample, "sample", 200, "workloads in the row random")
 	flag.Uint64Var(&s.first, "first", 1, "the seed of the first of them")
-	flag.IntVar(&s.days, "days", 60, "daily updates in the row long-record, up to 730")
+	flag.IntVar(&s.days, "days", 60, "daily updates in the rows long-record (up to 730) and at-the-gate (90)")
 	flag.Parse()
 	s.binaries = strings.Split(*binaries, ",")
 	if err := s.measure(flag.Args()); err != nil {

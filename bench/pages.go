@@ -51,7 +51,7 @@ func inventoryPages(ctx context.Context, t trial) (figure, error) {
 	first := rehearsal{plan: path("plan.yaml"), population: path("inventory.csv"), seed: t.seed}
 	early := bytes.Replace(fleet.Plan, []byte("2026-04-14"), []byte("2025-01-25"), 1)
 	err := errors.Join(os.WriteFile(first.plan, fleet.Plan, 0o600), os.WriteFile(path("early.yaml"), early, 0o600),
-		rows.WriteInventory(first.population), rows.WriteSignals(path("signals"), 60))
+		rows.WriteInventory(first.population), rows.WriteSignals(path("signals"), 60, 1))
 	if err != nil {
 		return figure{}, err
 	}

@@ -53,6 +53,31 @@ func longRecord(ctx context.Context, t trial) (figure, error) {
 	})
 }
 
+// atTheGate records that rollover up to its revocation. Each day then saves a log and an update.
+func atTheGate(ctx context.Context, t trial) (figure, error) {
+	const firstDay, signalling = 475, 0.1
+	return t.onCluster(ctx, size{replicas: 3, coordinators: 2, workers: 2}, func(c cluster) (figure, error) {
+		k := &keeper{cluster: c, fleet: fleet.Fleet{Rows: int(2e6 * t.scale), Seed: uint64(t.seed)}}
+		k.register(ctx)
+		for day := range firstDay {
+			k.step(ctx, day)
+		}
+		log := k.path("signals.dat")
+		for day := 1; day <= t.days && k.err == nil; day++ {
+			k.err = k.fleet.WriteSignals(log, firstDay+day, signalling)
+			saved := k.do(ctx, append([]string{"observe", recordRun, log, "--save"}, keyTags...)...)
+			updated := k.live(ctx, firstDay+day)
+			if day <= 2 || day == t.days {
+				k.say(fmt.Sprint("day ", day, ", a saved log"), saved)
+				k.say("an update", updated)
+				look := func(path string) error { return k.fleet.WriteLook(path, firstDay+day+1) }
+				k.say("one row", k.update(ctx, look))
+			}
+		}
+		return k.total, k.err
+	})
+}
+
 func (k *keeper) path(name string) string { return filepath.Join(k.scratch, name) }
 
 func (k *keeper) say(work string, figures ...figure) {
@@ -91,11 +116,15 @@ func (k *keeper) register(ctx context.Context) {
 func (k *keeper) live(ctx context.Context, day int) figure {
 	f := k.update(ctx, func(path string) error { return k.fleet.WriteUpdate(path, day, dailyShare) })
 	f.note = ""
+	k.step(ctx, day)
+	return f
+}
+
+func (k *keeper) step(ctx context.Context, day int) {
 	if step, due := fleet.Steps[day]; due {
 		k.do(ctx, "step", recordRun, step, "--performed", fleet.Date(day)+"T16:00:00Z",
 			"--note", "as planned", "--reason", "a benchmark")
 	}
-	return f
 }
 
 func (k *keeper) update(ctx context.Context, write func(path string) error) figure {
@@ -135,7 +164,7 @@ func (k *keeper) amendOtherwise(ctx context.Context, day int) {
 	k.say("update of one row", k.update(ctx, func(path string) error { return k.fleet.WriteLook(path, day+1) }))
 	log, rows := k.path("signals.dat"), k.path("signals.csv")
 	for day := day - 1; day <= k.days-1 && k.err == nil; day++ {
-		k.err = k.fleet.WriteSignals(log, day)
+		k.err = k.fleet.WriteSignals(log, day, 1)
 		k.say("observe", k.do(ctx, append([]string{"observe", recordRun, log}, keyTags...)...))
 		k.do(ctx, append([]string{"import", "signals", log, "--plan", k.path("plan.yaml"), "-o", rows, "--force"},
 			keyTags...)...)

@@ -34,7 +34,7 @@ func sets() map[string][]row {
 			{"crowd", crowd},
 		},
 		"memory":  {{"soak", soak}},
-		"records": {{"long-record", longRecord}},
+		"records": {{"long-record", longRecord}, {"at-the-gate", atTheGate}},
 		"samples": {{sampleRow, randomRehearsal}},
 		"embedded": {
 			{"cold", cold(example)}, {"cold-2-cores", cold(example, "taskset", "--cpu-list", "0,1")},

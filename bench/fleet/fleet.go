@@ -72,9 +72,9 @@ func (r resolver) look(day int) string {
 	return only(r.updates != "opaque", strings.Join([]string{id(r.number), anchors, learned, Date(day)}, ",")+"\n")
 }
 
-// WriteSignals writes a log in which everybody signals. The tags of K1 and K2 are 1111 and 2222.
-func (f Fleet) WriteSignals(path string, day int) error {
-	return f.write(path, "", day, 1, func(r resolver) string {
+// WriteSignals writes a log in which a share of all signal. The tags of K1 and K2 are 1111 and 2222.
+func (f Fleet) WriteSignals(path string, day int, share float64) error {
+	return f.write(path, "", day, share, func(r resolver) string {
 		anchors, learned := r.keys(day)
 		hasNew := strings.HasSuffix(anchors, "K2") || strings.HasSuffix(learned, "K2")
 		tags := strings.Trim(only(learned != "K2", "1111")+only(hasNew, ",2222"), ",")

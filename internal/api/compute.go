@@ -61,7 +61,7 @@ func aboutPhase[T any](ask func(context.Context, phaseRequest) (T, error)) func(
 // A ComputeClient is a replica's way to the coordinators. It implements service.Compute.
 type ComputeClient struct {
 	coordinators *peers
-	// reviewers has the same, but every replica begins with the first, which then has the last review to build on.
+	// reviewers has the same, for the calls that build on the last review.
 	reviewers *peers
 }
 
@@ -73,9 +73,7 @@ func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient
 		peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
 		return peers
 	}
-	c := &ComputeClient{open(), open()}
-	c.reviewers.preferred.Store(0)
-	return c
+	return &ComputeClient{open(), open()}
 }
 
 // Progress implements service.Compute.

@@ -24,6 +24,8 @@ type Sources struct {
 	roster *Roster
 	names  []string
 	find   func(id []byte) (source int, found bool)
+	// EachID visits the roster's ids, on all cores. A caller that has them at hand may replace it at once.
+	EachID func(ctx context.Context, visit func(id []byte)) error
 	// inPrefix lists those that have no row of their own. It sets err.
 	inPrefix func() map[netip.Prefix][]int
 	err      error
@@ -42,6 +44,9 @@ func (r *Roster) Sources(ctx context.Context, names []string, find func(id []byt
 		}
 	}
 	s := &Sources{roster: r, names: names, find: find}
+	s.EachID = func(ctx context.Context, visit func(id []byte)) error {
+		return r.eachID(ctx, func(_ *Shard, _ int, id []byte) { visit(id) })
+	}
 	s.inPrefix = sync.OnceValue(func() map[netip.Prefix][]int { return s.groupByPrefix(ctx) })
 	return s
 }
@@ -83,14 +88,17 @@ func (s *Sources) Each(ctx context.Context, visit func(source int, listing *Shar
 
 func (s *Sources) groupByPrefix(ctx context.Context) map[netip.Prefix][]int {
 	hasRow := make([]atomic.Bool, len(s.names))
-	s.err = s.roster.eachID(ctx, func(_ *Shard, _ int, id []byte) {
+	s.err = s.EachID(ctx, func(id []byte) {
 		if source, found := s.find(id); found {
 			hasRow[source].Store(true)
 		}
 	})
 	groups := map[netip.Prefix][]int{}
 	for source, name := range s.names {
-		if address, err := netip.ParseAddr(name); err == nil && !hasRow[source].Load() {
+		if hasRow[source].Load() {
+			continue
+		}
+		if address, err := netip.ParseAddr(name); err == nil {
 			prefix := PrefixOf(address.Unmap())
 			groups[prefix] = append(groups[prefix], source)
 		}

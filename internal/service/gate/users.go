@@ -53,13 +53,12 @@ func (g Gate) lostOnSeed(
 	if err != nil || len(most) == 0 {
 		return nil, err
 	}
-	job, err := g.Job(ctx, inputs)
-	if err != nil {
-		return nil, err
-	}
-	losses, total, err := lossesOf(ctx, job.Roster(), most)
-	if err != nil {
-		return nil, err
+	var job *engine.Job
+	var losses [][]loss
+	// Until the rows have been read, total is what they would have lost if none had any users left.
+	var total int64
+	for _, had := range most {
+		total += had
 	}
 	for phase := current; phase < len(run.Phases); phase++ {
 		sealed := run.ReportsFor(phase)[index]
@@ -68,6 +67,18 @@ func (g Gate) lostOnSeed(
 			return nil, err
 		}
 		if sealed.Decision != report.Go || total <= shown.Limit.LeastMargin() {
+			continue
+		}
+		if job == nil {
+			job, err = g.Job(ctx, inputs)
+			if err == nil {
+				losses, total, err = lossesOf(ctx, job.Roster(), most)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if total <= shown.Limit.LeastMargin() {
 			continue
 		}
 		blocks, err := g.Verdicts(ctx, run, phase, index)

@@ -27,6 +27,21 @@ func (f *Forecast) Bytes() (n int) {
 	return n
 }
 
+// EachID visits every resolver, on all cores.
+func (f *Forecast) EachID(ctx context.Context, visit func(id []byte)) error {
+	return parallel.Each(ctx, len(f.Sheets), func(i int) error {
+		pair := tables.Get().(*[2]Table)
+		defer tables.Put(pair)
+		err := pair[0].Open(f.Sheets[i])
+		var id []byte
+		for _, row := range pair[0].Rows {
+			id = append(id[:0], row.ID...)
+			visit(id)
+		}
+		return err
+	})
+}
+
 // A change is a row of some table, or else the id of one that is gone.
 type change struct {
 	Row

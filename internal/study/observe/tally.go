@@ -62,6 +62,7 @@ func (c *comparing) tally(ctx context.Context, forecast *holdings.Forecast) ([]*
 		return nil, err
 	}
 	c.sources = c.run.Job.Roster().Sources(ctx, c.log.Sources, c.log.Find)
+	c.sources.EachID = forecast.EachID
 	tallies := make([]*tally, len(forecast.Sheets))
 	passes, telling := make(chan *pass, runtime.GOMAXPROCS(0)), c.log.Index(c.isTelling)
 	for range cap(passes) {

@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -141,7 +142,10 @@ func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, 
 	if err != nil || len(senders) == 0 {
 		return senders, err
 	}
-	caches, err := r.caches(ctx)
+	var caches map[int]Served
+	if slices.ContainsFunc(slices.Collect(maps.Keys(byIndex)), r.Job.Roster().MayBeCache) {
+		caches, err = r.caches(ctx)
+	}
 	for index, s := range byIndex {
 		s.Served = caches[index].Of(s.Users, r.MostUsers[s.ID])
 	}
