@@ -22,8 +22,9 @@ type Census struct {
 	// load that the records rest on, or keyset.Never. MostFrom does for the most that anybody could send, and OverFrom
 	// for when the sample leaves little doubt of it.
 	ShortFrom, MostFrom, OverFrom []int64
-	// Doubts holds, likewise, what Sharpen has to look at.
-	Doubts []View
+	// Doubts holds, likewise, what Sharpen has to look at. Unsure holds all that keeps a phase from having room for the
+	// most, if a closer look could still show that it has.
+	Doubts, Unsure []View
 	// Doubtful is set from the first phase by whose end the load could have been another.
 	Doubtful []bool
 	// Exact says of each phase whether nobody was left out.
@@ -42,6 +43,7 @@ type Census struct {
 // BeginAt takes back each shortage before a second.
 func (c *Census) BeginAt(s *load.Schedule, second int64) {
 	c.AmpleUntil = second
+	clear(c.Unsure)
 	for _, from := range [][]int64{c.ShortFrom, c.MostFrom, c.OverFrom} {
 		for i := range from {
 			from[i] = max(from[i], second)

@@ -90,6 +90,15 @@ func ReadLook(in *varint.Reader[[]byte]) Look {
 	return l
 }
 
+// Doubting returns a census that knows only a phase's Unsure view, for Sharpen.
+func Doubting(phase int, v View) *Census {
+	never := func() []int64 { return slices.Repeat([]int64{keyset.Never}, 2+phase) }
+	c := &Census{ShortFrom: never(), MostFrom: never(), OverFrom: never()}
+	c.Doubts, c.Unsure = At(phase, v).Views, At(phase, v).Views
+	c.MostFrom[1+phase] = v.From
+	return c
+}
+
 // Sharpen has denser samples decide where a site is short only for want of one. What a phase gets from them depends on
 // no later phase. The figures stay those of the first look, so that they depend on no capacity.
 func (c *Census) Sharpen(t *keyset.Timeline, affords func(Look) bool, count func(Look) (*Census, error)) error {
@@ -113,6 +122,11 @@ func (c *Census) Sharpen(t *keyset.Timeline, affords func(Look) bool, count func
 					over := min(c.OverFrom[i], found.OverFrom[i])
 					c.ShortFrom[i], c.MostFrom[i] = min(found.ShortFrom[i], over), min(found.MostFrom[i], over)
 					c.OverFrom[i], next[i] = over, found.Doubts[i]
+					if over == keyset.Never {
+						c.Unsure[i] = found.Unsure[i]
+					} else {
+						c.Unsure[i] = View{}
+					}
 				}
 			}
 		}

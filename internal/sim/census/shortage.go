@@ -91,6 +91,10 @@ func (s *shortage) doubt() (all View) {
 func (c *Census) addShortage(t *tally, s *shortage) {
 	timeline, doubt := t.Schedule.Timeline, s.doubt()
 	next, isDenser := t.next(timeline, doubt)
+	c.Unsure = append(c.Unsure, View{})
+	if isDenser && s.overFrom == keyset.Never {
+		c.Unsure[len(c.Unsure)-1] = doubt
+	}
 	wanted := c.hasDoubts() && t.Closer == 0 && s.overFrom == keyset.Never
 	if s.shortFrom < s.overFrom {
 		spared := Fetches(timeline, keyset.Span{From: s.shortFrom, To: s.overFrom})

@@ -38,6 +38,15 @@ func (h *holding) nextLook(phase keyset.Span) int64 {
 	return phase.To
 }
 
+// unsure returns all that may be short in the rest of the phase, if the first census still tells that.
+func (h *holding) unsure() census.View {
+	if views := h.order.Unsure; views != nil && views[1+h.Phase].From >= h.play.Reached && !h.play.Dropped() &&
+		views[1+h.Phase].From == h.order.ShortFrom[1+h.Phase] {
+		return views[1+h.Phase]
+	}
+	return census.View{}
+}
+
 // passCalm takes the play on to the next second in which a site may be short, if that is worth it.
 func (h *holding) passCalm(ctx context.Context, phase keyset.Span) error {
 	t, now := h.Job.root.Timeline, h.play.Reached
@@ -48,7 +57,10 @@ func (h *holding) passCalm(ctx context.Context, phase keyset.Span) error {
 	}
 	shares := h.encode(max(h.Phase, 0)+1, keyset.Never)
 	count := func(look census.Look) (*census.Census, error) { return h.count(ctx, shares, h.order.Lottery, look) }
-	c, err := count(census.At(h.Phase, census.Everywhere(keyset.Span{From: now, To: phase.To})))
+	c, err := census.Doubting(h.Phase, h.unsure()), error(nil)
+	if h.unsure() == (census.View{}) {
+		c, err = count(census.At(h.Phase, census.Everywhere(keyset.Span{From: now, To: phase.To})))
+	}
 	if err != nil {
 		return err
 	}

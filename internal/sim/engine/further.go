@@ -32,7 +32,7 @@ func (r *Rehearsal) further(s *solution, number, phases int, calmUntil int64) *P
 		Terms: s.Census.Terms, Hopeless: phases, Cramped: r.Cramped,
 	}
 	if p.Lottery.Most {
-		p.Terms.LeftOpen = s.Census.MostLeftOpen
+		p.Terms.LeftOpen, p.Unsure = s.Census.MostLeftOpen, s.Census.Unsure[:1+phases]
 	}
 	spared := keyset.Span{From: slices.Min(s.Census.ShortFrom), To: calmUntil}
 	if spared.From < spared.To && census.Fetches(j.root.Timeline, spared) < worthWaiting {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -152,8 +153,7 @@ func (h *holding) playPhase(ctx context.Context) error {
 	span := schedule.SpanOf(h.Phase)
 	if h.play == nil {
 		h.play = play.New(h.newStage(), h.order.Lottery, h.order.ShortFrom[1+h.Phase])
-		// The most load is often short only by the margin of a sample, and a closer look costs less than a cast.
-		h.Resting, h.NextLook = h.order.Lottery.Most && h.Job.budget != PlayAll, h.play.Reached+1
+		h.Resting, h.NextLook = h.unsure() != census.View{}, h.play.Reached+1
 	}
 	from, to := slices.Min(h.order.ShortFrom), schedule.Phases[h.order.phases()-1].To
 	for h.play.Reached < span.To && !h.ended {

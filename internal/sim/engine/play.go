@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/keyset"
@@ -20,7 +21,9 @@ type Play struct {
 	Lottery load.Lottery
 	// ShortFrom holds from when a site may be short, in the past and in each phase that is to be played.
 	ShortFrom []int64
-	Terms     load.Terms
+	// Unsure is the census's, or nil. A closer look at it costs less than a cast.
+	Unsure []census.View
+	Terms  load.Terms
 	// Hopeless is the first phase that is known to be no go. From there on, the budget ends the play.
 	Hopeless int
 	// Cramped has it do without all the memory that only makes it quicker.
@@ -83,7 +86,7 @@ func (p *Play) finished() int {
 
 // Key returns the hash of what determines the play of a job, however far it has come.
 func (p *Play) Key() Key {
-	return sha256.Sum256(must.Have(json.Marshal([]any{p.Lottery, p.ShortFrom, p.Terms, p.Hopeless})))
+	return sha256.Sum256(must.Have(json.Marshal([]any{p.Lottery, p.ShortFrom, p.Unsure, p.Terms, p.Hopeless})))
 }
 
 // String names the play, for logs.

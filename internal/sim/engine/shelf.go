@@ -54,7 +54,8 @@ func (j *Job) legKeys(p *Play) []Key {
 		terms.Crowds = slices.DeleteFunc(append([]load.Crowd{}, terms.Crowds...), func(c load.Crowd) bool {
 			return c.From >= end
 		})
-		determines := []any{j.keys[phase], p.Lottery, p.ShortFrom[:2+phase], terms}
+		unsure := p.Unsure[:min(2+phase, len(p.Unsure))]
+		determines := []any{j.keys[phase], p.Lottery, p.ShortFrom[:2+phase], unsure, terms}
 		keys[phase] = sha256.Sum256(must.Have(json.Marshal(determines)))
 	}
 	return keys
