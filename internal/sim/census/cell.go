@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -47,7 +48,6 @@ func (c *cell) slotSpan(slot int) keyset.Span {
 
 // A workspace is what it takes to read a cell.
 type workspace struct {
-	count  load.Count
 	phases []load.Rate
 	going  []*series
 	steps  []step
@@ -150,23 +150,38 @@ func (c *cell) read(ctx context.Context, w *workspace) error {
 	for _, layer := range c.entered.layers {
 		w.steps = append(w.steps, layer...)
 	}
-	count := &w.count
 	c.steps, c.entered = w.steps, pile[step]{}
 	slices.SortFunc(c.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	c.slots = make([][keyset.Transports]load.Rate, c.slotOf(c.view.To-1)+1)
-	for tile := range count.Tiles(&c.agenda) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		for tile.From < tile.To {
-			page := keyset.Span{From: tile.From, To: min(tile.From|(load.PageSeconds-1)+1, tile.To)}
-			c.readPage(count, page)
-			tile.From = page.To
-		}
+	// The gauge needs the tiles in order, but most of the work is counting them. So a few threads take turns.
+	const worthAThread, mostThreads = 1 << 19, 4
+	turns := make([]chan struct{}, min(1+int(c.agenda.Work()/worthAThread), mostThreads, runtime.GOMAXPROCS(0)))
+	for i := range turns {
+		turns[i] = make(chan struct{}, 1)
 	}
-	c.agenda, c.steps = load.Agenda{}, nil
-	return nil
+	turns[0] <- struct{}{}
+	defer c.agenda.Empty()
+	return parallel.Limited(ctx, len(turns), len(turns), func(ctx context.Context, i int) error {
+		count, _ := counts.Get().(*load.Count)
+		defer counts.Put(count)
+		for tile := range count.Tiles(&c.agenda, i, len(turns)) {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-turns[i]:
+			}
+			for tile.From < tile.To {
+				page := keyset.Span{From: tile.From, To: min(tile.From|(load.PageSeconds-1)+1, tile.To)}
+				c.readPage(count, page)
+				tile.From = page.To
+			}
+			turns[(i+1)%len(turns)] <- struct{}{}
+		}
+		return nil
+	})
 }
+
+var counts = sync.Pool{New: func() any { return new(load.Count) }}
 
 // readPage looks at single seconds only where the page's busiest would leave a trace, or where a day ends.
 func (c *cell) readPage(count *load.Count, page keyset.Span) {

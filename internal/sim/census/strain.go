@@ -98,7 +98,7 @@ func (l *ledger) seconds(ctx context.Context) iter.Seq2[int64, [keyset.Transport
 	return func(yield func(int64, [keyset.Transports]load.Rate) bool) {
 		var count load.Count
 		var floods load.Traffic
-		for tile := range count.Tiles(&l.agenda) {
+		for tile := range count.Tiles(&l.agenda, 0, 1) {
 			for now := tile.From; now < min(tile.To, l.counted); now++ {
 				for ; len(l.steps) > 0 && int64(l.steps[0].at) <= now; l.steps = l.steps[1:] {
 					floods[l.steps[0].way-1] += l.steps[0].rate

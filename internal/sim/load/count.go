@@ -35,6 +35,7 @@ type Agenda struct {
 	// A tile has 1<<secondBits seconds.
 	secondBits uint8
 	tiles      [][]*bundle
+	work       int64
 }
 
 // A bundle holds a few series. Lists that grow would leave several times their size behind, on each machine's memory.
@@ -56,7 +57,7 @@ type series struct {
 
 // Reset empties the agenda, for another span.
 func (a *Agenda) Reset(span keyset.Span, folded bool) {
-	a.Span, a.folded = span, folded
+	*a = Agenda{Span: span, folded: folded}
 	a.secondBits = tileBits + PageBits - cellBitsOf(folded)
 	a.tiles = make([][]*bundle, int((span.To-1-a.zero())>>a.secondBits)+1)
 }
@@ -75,6 +76,7 @@ func (a *Agenda) Add(t *Tries, times Rate) {
 		b := (*tile)[len(*tile)-1]
 		b.series[b.count] = series{Rate(t.Weight) * times, int32(first), int32(last), max(t.Period, 1), t.Way}
 		b.count++
+		a.work += 1 + (last-first)>>a.secondBits
 	}
 }
 
@@ -109,21 +111,21 @@ type tally struct {
 
 type pageSum struct{ peak, sum Rate }
 
-// Tiles counts one after another, and yields the part of each that lies in the agenda's span. It empties the agenda.
-func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
+// Tiles counts one in so many, from a first on, and yields the part of each that lies in the agenda's span.
+// Several Counts may do so at once.
+func (c *Count) Tiles(a *Agenda, first, every int) iter.Seq[keyset.Span] {
 	return func(yield func(keyset.Span) bool) {
 		c.going = c.going[:0]
-		for tile, beginning := range a.tiles {
-			from := max(a.zero()+int64(tile)<<a.secondBits, a.From)
-			span := c.Begin(keyset.Span{From: from, To: a.To}, a.folded, len(c.going)+len(beginning)*inBundle)
-			base := int32(c.zero - a.zero())
-			c.going = c.addAll(c.going[:0], c.going, base)
-			for _, b := range beginning {
-				c.going = c.addAll(c.going, b.series[:b.count], base)
-				bundles.Put(b)
+		for tile := first; tile < len(a.tiles); tile += every {
+			for _, beginning := range a.tiles[max(tile+1-every, 0) : tile+1] {
+				for _, b := range beginning {
+					c.going = append(c.going, b.series[:b.count]...)
+				}
 			}
+			from := max(a.zero()+int64(tile)<<a.secondBits, a.From)
+			span := c.Begin(keyset.Span{From: from, To: a.To}, a.folded, len(c.going))
+			c.addGoing(int32(c.zero - a.zero()))
 			c.End()
-			a.tiles[tile] = nil
 			if !yield(span) {
 				return
 			}
@@ -131,15 +133,32 @@ func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 	}
 }
 
-// addAll counts the tile's tries of some series, and appends those that go on to a list.
-func (c *Count) addAll(going, all []series, base int32) []series {
-	for _, s := range all {
+// addGoing counts the tries of those series in the tile, which begins at some second. It keeps those that go on.
+func (c *Count) addGoing(base int32) {
+	going := c.going[:0]
+	for _, s := range c.going {
+		if s.next < base {
+			s.next = base + s.period - 1 - int32(uint32(base-1-s.next)%uint32(s.period))
+		}
 		s.next = base + c.add(s.weight, s.next-base, s.last-base, s.period, s.way)
 		if s.next <= s.last {
 			going = append(going, s)
 		}
 	}
-	return going
+	c.going = going
+}
+
+// Work returns about how many times its series have to be looked at.
+func (a *Agenda) Work() int64 { return a.work }
+
+// Empty leaves the room of its series to other agendas.
+func (a *Agenda) Empty() {
+	for _, tile := range a.tiles {
+		for _, b := range tile {
+			bundles.Put(b)
+		}
+	}
+	*a = Agenda{}
 }
 
 // Begin empties the count for about so many series, and returns the beginning of a span that fits one tile.

@@ -29,12 +29,17 @@ func TestACountHasTheTriesOfEachSecond(t *testing.T) {
 				}
 			}
 		}
-		for tile := range count.Tiles(&agenda) {
-			compareTile(t, &count, tile.From, want[:tile.To-tile.From])
-			want = want[tile.To-tile.From:]
-		}
-		if len(want) > 0 {
-			t.Errorf("%d seconds are in no tile", len(want))
+		for every := 1; every <= 3; every++ {
+			left := len(want)
+			for first := range every {
+				for tile := range count.Tiles(&agenda, first, every) {
+					compareTile(t, &count, tile.From, want[tile.From-span.From:tile.To-span.From])
+					left -= int(tile.To - tile.From)
+				}
+			}
+			if left != 0 {
+				t.Errorf("%d seconds are in no tile", left)
+			}
 		}
 	}
 }
