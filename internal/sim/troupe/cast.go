@@ -58,7 +58,17 @@ func (r *role) met() population.Met { return population.Met{Index: r.index, Beha
 func (t *Troupe) enrol(ctx context.Context) error {
 	calls := make([]call, len(t.Portions))
 	t.shards = make([]*population.Shard, t.Roster.Shards())
-	err := parallel.Each(ctx, len(calls), func(i int) error { return t.callPortion(t.Portions[i], &calls[i]) })
+	const ampleEach, mostEach = 1 << 10, 3 << 10 // bytes
+	resolvers := int64(t.Roster.Len()) * int64(t.Size) / int64(max(len(t.shards), 1))
+	err := parallel.Each(ctx, 1+len(calls), func(i int) error {
+		if i > 0 {
+			return t.callPortion(t.Portions[i-1], &calls[i-1])
+		}
+		if t.Room >= ampleEach*resolvers {
+			memory.Expect(mostEach * resolvers)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
