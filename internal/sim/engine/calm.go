@@ -76,6 +76,10 @@ func (h *holding) passCalm(ctx context.Context, phase keyset.Span) error {
 	}
 	const mostInVain = 3
 	until := min(c.MostFrom[1+h.Phase], phase.To)
+	if until == now && h.unsure() != (census.View{}) {
+		h.Resting = false
+		return nil
+	}
 	if !isWorth(until) || until == now {
 		h.Resting, h.NextLook = false, max(until+1, now+(phase.To-now)/mostInVain)
 		return nil

@@ -117,7 +117,7 @@ func (h *holding) newStage() play.Stage {
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
 		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
-		Cast: cast, Slack: slack, Room: h.casting().Room(),
+		Cast: cast, Slack: slack, Room: h.casting().Room(), WithoutFigures: h.order.Lottery != load.Lottery{},
 	}
 }
 
