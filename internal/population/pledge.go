@@ -7,7 +7,7 @@ type Pledge struct {
 	// Due is the first second in which one makes a difference that nobody has seen, or keyset.Never.
 	// It is keyset.Always for one without a date.
 	Due int64
-	// SeenAt is when the resolver was last observed, if that is after the date of some promise. Else it is keyset.Never.
+	// SeenAt is when the resolver was last observed, if that is after the date of some promise, or keyset.Never.
 	SeenAt int64
 }
 
