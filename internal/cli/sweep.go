@@ -26,6 +26,7 @@ type sweepOptions struct {
 	runner          sweep.Runner
 	out             tableOutput
 	screen          bool
+	draws           int
 
 	goal        sweep.Goal
 	name, write string
@@ -38,18 +39,23 @@ func (a *app) sweepCommand() *cobra.Command {
 		Short: "Rehearse many variants and seeds of a plan, or find its earliest schedule",
 		Long: `Rehearse every combination of the values that --at and --vary list, with every seed, and show
 the spread across seeds. With --earliest, search for the earliest date of one step at which every
-phase is a go on every seed, and write that plan.
+phase is a go on every seed, and write that plan. With --draws, draw all ranges together that
+many times, and say how often the plan is a go.
 
 VALUES are separated by commas, and each may be a range LOW..HIGH/STRIDE. A date with a sign, such
 as +30d, is a shift from the planned one. Repeat an interrupted sweep, and it goes on from there.`,
 		Example: `  rollcall sweep plan.yaml --population population.yaml --seeds 1..5
   rollcall sweep plan.yaml --population population.yaml --at switch=+0d..+90d/30d --move-later
   rollcall sweep plan.yaml --population population.yaml --vary zone.dnskey_ttl=24h,48h
+  rollcall sweep plan.yaml --population population.yaml --vary zone.dnskey_ttl=12h..48h --draws 20
   rollcall sweep plan.yaml --population population.yaml --earliest switch --name best`,
 		Args: arguments("PLAN"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			o.planFile = args[0]
 			if o.goal.Step != "" {
+				if cmd.Flags().Changed("draws") {
+					return fault.BadInputf("a search has no draws").WithFix("leave out --draws or --earliest")
+				}
 				o.grid.MoveLater = o.grid.MoveLater || !cmd.Flags().Changed("move-later")
 				return a.search(cmd, &o)
 			}
@@ -73,6 +79,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.AddFlag(&pflag.Flag{Name: "seed", Value: flags.Lookup("seeds").Value, Hidden: true}) // as rehearse spells it
 	flags.Var(repeated(&o.grid.Dates, sweep.ParseAxis), "at", "try these dates for a step: `STEP=VALUES`")
 	flags.Var(repeated(&o.grid.Fields, sweep.ParseAxis), "vary", "try these values for a field: `PATH=VALUES`")
+	flags.Var(parsed(&o.draws, parseNatural[int]), "draws", "draw all ranges together `N` times, in place of a grid")
 	flags.BoolVar(&o.grid.MoveLater, "move-later", false,
 		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
@@ -109,7 +116,7 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	variants, err := base.Variants(o.grid, len(o.runner.Seeds))
+	variants, err := o.variants(base, cmd.Flags().Changed("draws"))
 	if err != nil {
 		return err
 	}
@@ -118,7 +125,6 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 			return err
 		}
 	}
-	o.runner.Name = base.SweepName()
 	run := o.runner.Run
 	// Screening is five times as quick where overload is played and most variants are no go. It is off because their
 	// figures then lack that overload. Turn it on to find which are a go. See journal/sweeps.md.
@@ -133,9 +139,13 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	return a.printSweep(o, outcomes, map[string]any{
-		"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes,
-	}, func(s *screen) {
+	document := map[string]any{"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes}
+	if o.draws > 0 {
+		draws := sweep.SumDraws(outcomes)
+		document["draws"] = draws
+		return a.printSweep(o, outcomes, document, func(s *screen) { a.drawDraws(s, draws, outcomes, &o.runner) })
+	}
+	return a.printSweep(o, outcomes, document, func(s *screen) {
 		if len(outcomes) == 1 {
 			drawSeeds(s, outcomes[0])
 		} else {
@@ -144,6 +154,21 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 		drawScreened(s, outcomes)
 		a.suggest(s, append(afterSweep(outcomes), try("when you are done with its runs", "delete", o.runner.Name))...)
 	})
+}
+
+// variants returns those of the grid or of its draws, and names their sweep.
+func (o *sweepOptions) variants(base *sweep.Base, drawn bool) ([]*sweep.Variant, error) {
+	switch {
+	case !drawn:
+		o.runner.Name = base.SweepName()
+		return base.Variants(o.grid, len(o.runner.Seeds))
+	case o.screen:
+		return nil, fault.BadInputf("draws count the harm of overload, which a screen leaves out").
+			WithFix("leave out --screen")
+	}
+	variants, err := base.Draw(o.grid, o.draws, o.runner.Seeds)
+	o.runner.Name = base.DrawsName(variants, o.runner.Seeds)
+	return variants, err
 }
 
 func (a *app) printSweep(o *sweepOptions, outcomes []*sweep.Outcome, document any, view func(*screen)) error {

@@ -73,6 +73,11 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 		s.textf("Figures are medians, and the spread is that of the users across seeds.")
 		header = append(header, ">spread")
 	}
+	stolen := !slices.ContainsFunc(outcomes, func(o *sweep.Outcome) bool { return o.UsersExposed == nil })
+	if stolen {
+		s.textf("Exposed users trust a stolen key at the end of %s, or may.", cmp.Or(runner.Phase, "the plan"))
+		header = slices.Insert(header, len(varied), ">exposed")
+	}
 	if outcomes[0].UsersAllowed != nil {
 		header = append(header, ">allowed", "decision")
 	}
@@ -81,6 +86,9 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 		var row []any
 		for _, i := range varied {
 			row = append(row, strings.TrimSuffix(o.Settings[i].Value, ":00Z"))
+		}
+		if stolen {
+			row = append(row, o.UsersExposed.Median)
 		}
 		row = append(row, o.FailingAtEnd.Median, users(o).Median)
 		if len(runner.Seeds) > 1 {
@@ -94,6 +102,28 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	s.line()
 	s.table(header, rows)
 	drawPremises(s, sweep.Premises(outcomes...))
+}
+
+func (a *app) drawDraws(s *screen, draws sweep.Draws, outcomes []*sweep.Outcome, runner *sweep.Runner) {
+	share := fmt.Sprintf("%d%% go", 100*draws.Go/draws.Count)
+	s.line(strong(share), " on ", display.Plural(len(runner.Seeds), "seed"))
+	s.textf("%s.", draws.Chances)
+	s.textf("Users failing or unknown when a run is nearest to a limit, or farthest over: %s in the median draw, "+
+		"and %s at the 95th percentile.", display.Count(draws.MedianUsers), display.Count(draws.HighUsers))
+	next := []suggestion{try("when you are done with its runs", "delete", runner.Name)}
+	if o := draws.Mildest; o != nil {
+		s.heading("The mildest draw that is not a go")
+		var rows [][]any
+		for _, setting := range o.Settings {
+			rows = append(rows, []any{setting.Name, setting.Value})
+		}
+		s.table([]string{"guess", "value"}, rows)
+		s.textf("  It is %s, with %s at the limit against %s allowed.", outcomeCell(o, "").text,
+			display.Plural(o.UsersAtLimit.Max, "user"), display.Count(*o.UsersAllowed))
+		next = slices.Insert(next, 0, try("that draw in full", "report", o.WorstRun()))
+	}
+	drawPremises(s, sweep.Premises(outcomes...))
+	a.suggest(s, next...)
 }
 
 // splitSettings returns the positions of the settings that differ between outcomes, and the others in words.

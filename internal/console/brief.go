@@ -17,6 +17,7 @@ import (
 type brief struct {
 	*view
 	studies
+	draws   []*draws
 	Release string
 	Written time.Time
 }
@@ -32,7 +33,12 @@ func writeBrief(ctx context.Context, svc service.Service, name, seed, release st
 		if err != nil {
 			return nil, err
 		}
-		return render(recordTemplates, page{Name: "brief", Title: name, Body: brief{v, found, release, time.Now()}})
+		drawn, err := drawsOf(ctx, svc, v.Run)
+		if err != nil {
+			return nil, err
+		}
+		body := brief{v, found, drawn, release, time.Now()}
+		return render(recordTemplates, page{Name: "brief", Title: name, Body: body})
 	})
 }
 
@@ -50,6 +56,11 @@ func (b brief) Assumptions() []string {
 	all := b.Caveats()
 	if !b.Check.OK {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
+	}
+	for _, d := range b.draws {
+		ranges := strings.NewReplacer(" ", ", ", "=", " from ", "..", " to ").Replace(d.Ranges)
+		all = append(all, fmt.Sprintf("Several guesses could be wrong at once. With each drawn at random (%s), %s.",
+			ranges, d.Chances))
 	}
 	for _, a := range slices.Backward(b.Report.Amendments) {
 		all = append(all, fmt.Sprintf("On %s, %s %s", display.Time(a.At), a.Actor, a.Summary()))

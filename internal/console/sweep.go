@@ -73,8 +73,12 @@ func (p *pages) harmOf(ctx context.Context, run journal.Run) (harm, error) {
 
 func (p *pages) runsOfSweep(ctx context.Context, name string) ([]journal.Run, error) {
 	runs, err := p.svc.Runs(ctx)
-	isOutside := func(run journal.Run) bool { return !slices.Contains(run.Sweeps, name) }
-	return slices.DeleteFunc(slices.Clone(runs), isOutside), err
+	return runsOf(runs, name), err
+}
+
+func runsOf(runs []journal.Run, sweep string) []journal.Run {
+	isOutside := func(run journal.Run) bool { return !slices.Contains(run.Sweeps, sweep) }
+	return slices.DeleteFunc(slices.Clone(runs), isOutside)
 }
 
 func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request) error {
@@ -205,16 +209,17 @@ func (v *variant) Goes() (n int) {
 	return n
 }
 
+var decisionLanes = []string{string(report.Go), string(report.Undecided), string(report.NoGo)}
+
 // Chart has a lane for each decision, and a dot for each variant that has one and says what it stands for.
 func (s *sweepView) Chart() *chart.Chart {
-	lanes := []string{string(report.Go), string(report.Undecided), string(report.NoGo)}
 	first, last := s.Variants[0].Date, s.Variants[len(s.Variants)-1].Date
 	margin := last.Sub(first) / 20
-	c := chart.New("The decisions by date", lanePixels*len(lanes),
-		chart.Window{From: first.Add(-margin), To: last.Add(margin)}, chart.Lanes(lanes), timeTicks)
+	c := chart.New("The decisions by date", lanePixels*len(decisionLanes),
+		chart.Window{From: first.Add(-margin), To: last.Add(margin)}, chart.Lanes(decisionLanes), timeTicks)
 	for _, v := range s.Variants {
 		standing := v.Standing()
-		if lane := slices.Index(lanes, standing.Text); lane >= 0 && v.Settings != "" {
+		if lane := slices.Index(decisionLanes, standing.Text); lane >= 0 && v.Settings != "" {
 			about := tip(display.Time(v.Date), v.Settings, standing.Text+standing.Where)
 			c.Dot(standing.Class, chart.Point{At: v.Date, Value: float64(lane), Tip: about})
 		}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -23,6 +26,7 @@ type sweepForm struct {
 	Steps              []string
 	Step               string
 	Dates, Vary, Seeds *whatif.Field
+	Draws              *whatif.Field
 	MoveLater          bool
 	Refusal            error
 }
@@ -38,9 +42,10 @@ func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
 		Run: run, Steps: p.StepIDs()[run.Past():], Step: cmp.Or(form.Get("step"), run.Ruling().Step),
 		MoveLater: form.Has("along") || !form.Has("seeds"),
 		Dates:     field("dates", "Its dates", "+0d..+90d/30d"), Vary: field("vary", "Also vary", ""),
-		Seeds: field("seeds", "Seeds", records.ListSeeds(run.AllSeeds())),
+		Seeds: field("seeds", "Seeds", records.ListSeeds(run.AllSeeds())), Draws: field("draws", "Draws", ""),
 	}
 	f.Dates.Blank, f.Vary.Blank = "as planned", "zone.dnskey_ttl=24h,48h"
+	f.Draws.Blank = "every combination"
 	return f
 }
 
@@ -48,10 +53,13 @@ func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
 func (f *sweepForm) variants(base *sweep.Base) (variants []*sweep.Variant, seeds []uint64, _ error) {
 	seeds, f.Seeds.Error = sweep.ParseSeeds(f.Seeds.Was)
 	grid := sweep.Grid{MoveLater: f.MoveLater}
+	count, countErr := strconv.Atoi(f.Draws.Was)
 	add := func(axes *[]sweep.Axis, field *whatif.Field, text string) {
 		axis, err := sweep.ParseAxis(text)
 		if err == nil {
 			*axes = append(*axes, axis)
+		}
+		if err == nil && f.Draws.Was == "" {
 			variants, err = base.Variants(grid, len(seeds))
 		}
 		if err != nil {
@@ -65,7 +73,17 @@ func (f *sweepForm) variants(base *sweep.Base) (variants []*sweep.Variant, seeds
 	if f.Vary.Was != "" {
 		add(&grid.Fields, f.Vary, f.Vary.Was)
 	}
-	if cmp.Or(f.Seeds.Error, f.Dates.Error, f.Vary.Error) != nil {
+	switch {
+	case f.Draws.Was == "" || cmp.Or(f.Seeds.Error, f.Dates.Error, f.Vary.Error) != nil:
+	case countErr != nil:
+		f.Draws.Error = fault.BadInputf("%s is not a number of draws", input.Quote(f.Draws.Was))
+	default:
+		variants, err = base.Draw(grid, count, seeds)
+		if err != nil {
+			f.Draws.Error = whatif.Reword(err)
+		}
+	}
+	if cmp.Or(f.Seeds.Error, f.Dates.Error, f.Vary.Error, f.Draws.Error) != nil {
 		err = errFields
 	}
 	return variants, seeds, err
@@ -102,7 +120,8 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 	if err != nil {
 		return "", err
 	}
-	variants, seeds, err := readSweepForm(run, planned, form).variants(base)
+	f := readSweepForm(run, planned, form)
+	variants, seeds, err := f.variants(base)
 	if err != nil {
 		return "", err
 	}
@@ -111,6 +130,9 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 		asked = append(asked, v.Settings, v.Plan)
 	}
 	runner := &sweep.Runner{Name: "sweep-" + digest(asked)[:8], Of: run.AsOrigin(), Seeds: seeds}
+	if f.Draws.Was != "" {
+		runner.Name = base.DrawsName(variants, seeds) + digest(asked)[:4]
+	}
 	find := func(ctx context.Context, svc service.Service, show func(float64, string)) (any, error) {
 		runner.Service = svc
 		runner.Progress = func(done, asked int) {

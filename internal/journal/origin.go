@@ -30,6 +30,9 @@ type Variant struct {
 	// Variants and Seeds count those that were asked for together with this run.
 	Variants int `json:"variants"`
 	Seeds    int `json:"seeds"`
+	// Drawn counts how often it was drawn from the Ranges, which are worded like Settings, if its sweep draws.
+	Drawn  int    `json:"drawn,omitempty"`
+	Ranges string `json:"ranges,omitempty"`
 }
 
 // Past counts the steps that have really been performed: by the run, or by the real rollover of which it is a trial.
@@ -49,7 +52,8 @@ func (r Register) checkOrigin() error {
 			WithFix("give one only to a rehearsal, with no more past steps than its plan has")
 	}
 	return cmp.Or(checkLength("origin", r.Origin.Run+r.Variant.Of, 2*MaxNameBytes),
-		checkLength("list of settings", r.Variant.Settings, MaxNoteBytes))
+		checkLength("list of settings", r.Variant.Settings, MaxNoteBytes),
+		checkLength("list of ranges", r.Variant.Ranges, MaxNoteBytes))
 }
 
 // label notes what the run stands for in the sweep that asks for it, and reports whether that is news.

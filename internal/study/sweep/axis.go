@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,8 +14,36 @@ import (
 // An Axis is one thing to vary, and the values to try.
 type Axis struct {
 	// Name is a step's id, or the path of a field such as zone.dnskey_ttl.
-	Name   string
+	Name string
+	// Values is nil if they are one range with too many to list.
 	Values []string
+
+	// text is as they were written, and span is nil unless that is one range.
+	text string
+	span *span
+}
+
+// choices counts the values that can be drawn.
+func (a Axis) choices() int64 {
+	if a.span == nil {
+		return int64(len(a.Values))
+	}
+	return (a.span.high-a.span.low)/a.span.fine + 1
+}
+
+func (a Axis) choice(i int64) string {
+	if a.span == nil {
+		return a.Values[i]
+	}
+	return a.span.format(a.span.low + i*a.span.fine)
+}
+
+func (a Axis) indexOf(value string) int64 {
+	if a.span == nil {
+		return int64(slices.Index(a.Values, value))
+	}
+	n, _ := a.span.parse(value) // It has formatted it.
+	return (n - a.span.low) / a.span.fine
 }
 
 // ParseAxis reads NAME=VALUES. The values are separated by commas, and each may be a range LOW..HIGH/STRIDE.
@@ -32,6 +61,13 @@ func ParseAxis(text string) (Axis, error) {
 		}
 	}
 	var err error
+	axis.text = strings.ReplaceAll(list, " ", "")
+	if strings.Contains(list, "..") && !strings.Contains(list, ",") {
+		axis.span, err = parseSpan(strings.TrimSpace(list))
+		if err != nil || axis.span.isTooLong() {
+			return axis, err
+		}
+	}
 	axis.Values, err = expandList(list)
 	return axis, err
 }
@@ -86,26 +122,56 @@ func expandList(list string) ([]string, error) {
 type scale struct {
 	parse, parseStride func(string) (int64, error)
 	format             func(int64) string
-	// stride applies when the range gives none.
-	stride string
+	// strides apply when the range gives none: a grid takes the first, and draws the first that gives enough values.
+	strides []string
 }
 
+var timeStrides = []string{"1d", "1h", "1m", "1s"}
+
 var scales = []scale{
-	{input.ParseInt, input.ParseInt, func(n int64) string { return strconv.FormatInt(n, 10) }, "1"},
-	{input.ParseShare, input.ParseShare, input.FormatShare, "1%"},
-	{parseShift, input.ParseDuration, formatShift, "1d"},
-	{input.ParseDuration, input.ParseDuration, input.FormatDuration, "1d"},
-	{parseUnix, input.ParseDuration, func(n int64) string { return input.FormatDate(time.Unix(n, 0).UTC()) }, "1d"},
+	{input.ParseInt, input.ParseInt, func(n int64) string { return strconv.FormatInt(n, 10) }, []string{"1"}},
+	{input.ParseShare, input.ParseShare, input.FormatShare, []string{"1%", "0.1%", "0.01%", "0.001%", "0.0001%"}},
+	{parseShift, input.ParseDuration, formatShift, timeStrides},
+	{input.ParseDuration, input.ParseDuration, input.FormatDuration, timeStrides},
+	{parseUnix, input.ParseDuration, formatUnix, timeStrides},
+}
+
+// A span is a range of values. A grid takes them a stride apart, and draws a fine one.
+type span struct {
+	scale
+	low, high, stride, fine int64
 }
 
 func expand(item string) ([]string, error) {
 	if item == "" {
 		return nil, fault.BadInputf("a value is missing").WithFix("separate the values by single commas")
 	}
-	lowText, rest, isRange := strings.Cut(item, "..")
-	if !isRange {
+	if !strings.Contains(item, "..") {
 		return []string{item}, nil
 	}
+	s, err := parseSpan(item)
+	if err != nil {
+		return nil, err
+	}
+	if s.isTooLong() {
+		return nil, tooMany()
+	}
+	values := make([]string, (s.high-s.low)/s.stride+1)
+	for i := range values {
+		values[i] = s.format(s.low + int64(i)*s.stride)
+	}
+	return values, nil
+}
+
+func (s *span) isTooLong() bool { return (s.high-s.low)/s.stride >= MaxRehearsals }
+
+func parseSpan(item string) (*span, error) {
+	const fewestFine, widest = 20, 1 << 53
+	notRange := func(cause string) error {
+		return fault.BadInputf("%s is not a range: %s", input.Quote(item), cause).
+			WithFix("write LOW..HIGH/STRIDE, like 1%%..5%%/2%%, +0d..+90d/30d or 2028-07-01..2028-10-01/14d")
+	}
+	lowText, rest, _ := strings.Cut(item, "..")
 	highText, strideText, hasStride := strings.Cut(rest, "/")
 	for _, s := range scales {
 		low, lowErr := s.parse(lowText)
@@ -113,29 +179,30 @@ func expand(item string) ([]string, error) {
 		if lowErr != nil || highErr != nil {
 			continue
 		}
-		if !hasStride {
-			strideText = s.stride
+		if high < low {
+			return nil, notRange("it ends before it begins")
 		}
-		stride, err := s.parseStride(strideText)
-		if err != nil || stride <= 0 || high < low {
-			break
+		if uint64(high-low) >= widest {
+			return nil, notRange("it is too wide")
 		}
-		return s.values(low, high, stride)
+		strides := s.strides
+		if hasStride {
+			strides = []string{strideText}
+		}
+		found := &span{scale: s, low: low, high: high}
+		for _, text := range strides {
+			stride, err := s.parseStride(text)
+			if err != nil || stride <= 0 {
+				return nil, notRange("its stride is not a positive value of the same kind")
+			}
+			found.stride, found.fine = cmp.Or(found.stride, stride), stride
+			if (high-low)/stride >= fewestFine {
+				break
+			}
+		}
+		return found, nil
 	}
-	return nil, fault.BadInputf("%s is not a range", input.Quote(item)).
-		WithFix("write LOW..HIGH/STRIDE, like 1%%..5%%/2%%, +0d..+90d/30d or 2028-07-01..2028-10-01/14d")
-}
-
-func (s scale) values(low, high, stride int64) ([]string, error) {
-	strides := (high - low) / stride
-	if strides < 0 || strides >= MaxRehearsals {
-		return nil, tooMany()
-	}
-	values := make([]string, strides+1)
-	for i := range values {
-		values[i] = s.format(low + int64(i)*stride)
-	}
-	return values, nil
+	return nil, notRange("its ends are not two whole numbers, shares, durations or dates")
 }
 
 // parseShift reads a duration with a sign, which moves a date. Zero needs no sign.
@@ -155,6 +222,8 @@ func formatShift(seconds int64) string {
 	}
 	return "+" + input.FormatDuration(seconds)
 }
+
+func formatUnix(seconds int64) string { return input.FormatDate(time.Unix(seconds, 0).UTC()) }
 
 func parseUnix(text string) (int64, error) {
 	date, err := input.ParseDate(text)

@@ -12,6 +12,8 @@ import (
 // An Outcome is what became of one variant, across the seeds.
 type Outcome struct {
 	Settings []Setting `json:"settings"`
+	// Drawn counts how often it was, in a sweep that draws.
+	Drawn int `json:"drawn,omitempty"`
 	// Decision is the worst of any phase and seed, and SeedsGo counts the seeds on which every phase is a go.
 	Decision report.Decision `json:"decision"`
 	SeedsGo  int             `json:"seeds_go"`
@@ -26,8 +28,10 @@ type Outcome struct {
 	AtRisk       Spread `json:"at_risk"`
 	// UsersAtLimit counts the users that are failing or unknown in the time that comes nearest to a limit, or is
 	// farthest over. UsersAllowed is what that limit allows, on the seed that fares worst.
-	UsersAtLimit Spread      `json:"users_at_limit,omitzero"`
-	UsersAllowed *int64      `json:"users_allowed,omitempty"`
+	UsersAtLimit Spread `json:"users_at_limit,omitzero"`
+	UsersAllowed *int64 `json:"users_allowed,omitempty"`
+	// UsersExposed counts those who trust a stolen key, or may, at the end of the phase or else of the plan.
+	UsersExposed *Spread     `json:"users_exposed,omitempty"`
 	Runs         []Rehearsal `json:"runs"`
 }
 
@@ -54,9 +58,17 @@ type Rehearsal struct {
 type Phase struct {
 	Step string `json:"step"`
 	report.Counts
-	Limit       *report.Limit   `json:"limit,omitempty"`
-	Decision    report.Decision `json:"decision"`
-	PlayedUntil time.Time       `json:"played_until,omitzero"`
+	Limit       *report.Limit    `json:"limit,omitempty"`
+	Decision    report.Decision  `json:"decision"`
+	PlayedUntil time.Time        `json:"played_until,omitzero"`
+	Exposed     *report.Exposure `json:"exposed,omitempty"`
+}
+
+func (p Phase) usersExposed() int64 {
+	if p.Exposed == nil {
+		return 0
+	}
+	return p.Exposed.Users + p.Exposed.UsersUnknown
 }
 
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
@@ -66,7 +78,8 @@ func mainFigures(r report.Report) Rehearsal {
 		rehearsal.blocked = atFault[0]
 	}
 	for _, p := range r.Phases {
-		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.PlayedUntil})
+		figures := Phase{p.Step, p.Counts, p.Limit, p.Decision, p.PlayedUntil, p.Exposed}
+		rehearsal.Phases = append(rehearsal.Phases, figures)
 	}
 	return rehearsal
 }
@@ -92,6 +105,9 @@ func (o *Outcome) summarise(step string) {
 	o.UsersFailing = o.Spread(step, func(p Phase) int64 { return p.UsersFailing })
 	o.FailingAtEnd = o.Spread(step, func(p Phase) int64 { return p.FailingAtEnd })
 	o.AtRisk = o.Spread(step, func(p Phase) int64 { return p.AtRisk })
+	if last := o.Runs[0].Phases[len(o.Runs[0].Phases)-1]; last.Exposed != nil {
+		o.UsersExposed = new(o.Spread(cmp.Or(step, last.Step), Phase.usersExposed))
+	}
 	if o.Runs[0].Phases[0].Limit != nil {
 		o.againstLimits(step)
 	}
@@ -113,6 +129,13 @@ func (o *Outcome) againstLimits(step string) {
 		tightest, values = append(tightest, limit), append(values, users(limit))
 	}
 	o.UsersAtLimit, o.UsersAllowed = spreadOf(values), new(slices.MinFunc(tightest, byRoom).Allowed())
+}
+
+// WorstRun names the first of its runs that has its decision.
+func (o *Outcome) WorstRun() string {
+	decides := func(p Phase) bool { return p.Decision == o.Decision }
+	i := slices.IndexFunc(o.Runs, func(r Rehearsal) bool { return slices.ContainsFunc(r.Phases, decides) })
+	return o.Runs[i].Run
 }
 
 // markScreened takes back each phase's go, which was not played.
@@ -182,6 +205,8 @@ type Row struct {
 	Decision     string    `json:"decision" parquet:"decision"`
 	// PlayedUntil is empty unless the play ended before the phase did. CSV, whose columns are fixed, lacks it.
 	PlayedUntil string `json:"played_until,omitempty" parquet:"played_until"`
+	// UsersExposed trust a stolen key at the phase's end, or may. CSV lacks that too.
+	UsersExposed int64 `json:"users_exposed,omitempty" parquet:"users_exposed"`
 }
 
 // Rows returns every phase of every rehearsal.
@@ -197,7 +222,7 @@ func Rows(outcomes []*Outcome) []Row {
 				rows = append(rows, Row{
 					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
 					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown,
-					string(p.Decision), until,
+					string(p.Decision), until, p.usersExposed(),
 				})
 			}
 		}

@@ -186,7 +186,7 @@ func (s *Search) date(i int) time.Time { return s.planned.Plan.Time(s.first + in
 
 func (s *Search) variant(i int) (*Variant, error) {
 	grid := s.grid
-	grid.Dates = append([]Axis{{s.Step, []string{input.FormatDate(s.date(i))}}}, grid.Dates...)
+	grid.Dates = append([]Axis{{Name: s.Step, Values: []string{input.FormatDate(s.date(i))}}}, grid.Dates...)
 	variants, err := s.base.Variants(grid, 1)
 	if err != nil {
 		return nil, err

@@ -116,7 +116,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 	distinct := map[string]bool{}
 	for i, v := range variants {
 		distinct[r.nameOf(v, 0, effort)] = true
-		outcomes[i] = &Outcome{Settings: v.Settings, Runs: make([]Rehearsal, len(r.Seeds))}
+		outcomes[i] = &Outcome{Settings: v.Settings, Drawn: v.drawn, Runs: make([]Rehearsal, len(r.Seeds))}
 		if err := r.upload(ctx, v.Population); err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 			Run: r.nameOf(v, r.Seeds[j], effort), Seed: r.Seeds[j], Effort: effort, Background: true,
 			Sweep: r.Name, Origin: journal.Origin{Past: r.Of.Past}, Variant: journal.Variant{
 				Settings: cmp.Or(describe(v.Settings), "as planned"), Along: v.along, Screen: v.screen,
-				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds),
+				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds), Ranges: v.ranges, Drawn: v.drawn,
 			},
 		}
 		outcomes[i].Runs[j], err = r.rehearse(ctx, v, request, wait)

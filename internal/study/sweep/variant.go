@@ -29,8 +29,10 @@ type Variant struct {
 	File       []byte
 	Population *population.Population
 
-	// along and screen are those of a journal.Variant.
+	// These are as in a journal.Variant.
 	along, screen bool
+	ranges        string
+	drawn         int
 }
 
 // Base is the operator's files, from which variants are made.
@@ -116,11 +118,8 @@ type Grid struct {
 func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
 	combinations := [][]Setting{{}}
 	for _, axis := range slices.Concat(grid.Dates, grid.Fields) {
-		if len(combinations)*len(axis.Values)*seeds > MaxRehearsals {
+		if axis.Values == nil || len(combinations)*len(axis.Values)*seeds > MaxRehearsals {
 			return nil, tooMany()
-		}
-		if slices.ContainsFunc(combinations[0], func(s Setting) bool { return s.Name == axis.Name }) {
-			return nil, fault.BadInputf("%s is varied twice", axis.Name).WithFix("list all its values in one place")
 		}
 		var longer [][]Setting
 		for _, settings := range combinations {
@@ -133,12 +132,22 @@ func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
 	variants := make([]*Variant, len(combinations))
 	for i, settings := range combinations {
 		var err error
-		variants[i], err = b.variant(settings[:len(grid.Dates)], settings[len(grid.Dates):], grid.MoveLater)
+		variants[i], err = b.variantOf(grid, settings)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return variants, nil
+}
+
+// variantOf takes a setting for each of a grid's axes.
+func (b *Base) variantOf(grid Grid, settings []Setting) (*Variant, error) {
+	for i, s := range settings {
+		if slices.ContainsFunc(settings[:i], func(other Setting) bool { return other.Name == s.Name }) {
+			return nil, fault.BadInputf("%s is varied twice", s.Name).WithFix("list all its values in one place")
+		}
+	}
+	return b.variant(settings[:len(grid.Dates)], settings[len(grid.Dates):], grid.MoveLater)
 }
 
 func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error) {

@@ -240,7 +240,7 @@ func TestAPositionCountsThroughAllFiles(t *testing.T) {
 	whole := base.populations[describe(nil)].Manifest
 	for _, s := range []Setting{{"mends.2.share", "50%"}, {"mends.3.share", "50%"}, {"mends.5.share", "50%"},
 		{"groups.a.b.count", "7"}} {
-		made, err := base.Variants(Grid{Fields: []Axis{{s.Name, []string{s.Value}}}}, 1)
+		made, err := base.Variants(Grid{Fields: []Axis{{Name: s.Name, Values: []string{s.Value}}}}, 1)
 		asSensitivity := must.Have(whole.WithYAML(must.Have(Edit(must.Have(whole.YAML()), s))))
 		if err != nil || made[0].Population.Manifest.Hash() != asSensitivity.Hash() {
 			t.Errorf("%s edits something else, or gives the error %v", s.Name, err)

@@ -1,0 +1,80 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/report"
+)
+
+// draws is a sweep that drew its variants.
+type draws struct {
+	Ranges string
+	// Chances is nil until every draw is decided. The quickest would give too good a share.
+	Chances *sweep.Chances
+}
+
+// Draws returns nil for any other sweep.
+func (s *sweepView) Draws() *draws {
+	if len(s.Variants) == 0 || s.Variants[0].Drawn == 0 {
+		return nil
+	}
+	d, chances := &draws{Ranges: s.Variants[0].Ranges}, new(sweep.Chances)
+	isOpen := func(run journal.Run) bool { return !run.Complete() || run.Alarm != "" || run.Model != jobs.Model }
+	isNoGo := func(run journal.Run) bool { return run.Ruling().Decision != report.Go }
+	for _, v := range s.Variants {
+		if len(s.Variants) != s.Asked || v.Drawn == 0 || len(v.Runs) < v.Seeds || slices.ContainsFunc(v.Runs, isOpen) {
+			return d
+		}
+		chances.Add(v.Drawn, !slices.ContainsFunc(v.Runs, isNoGo))
+	}
+	d.Chances = chances
+	return d
+}
+
+// RangeCharts has one for each range, with a lane for each decision and a dot for each draw.
+func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
+	const margin = 4
+	for _, v := range s.Variants {
+		standing := v.Standing()
+		lane := slices.Index(decisionLanes, standing.Text)
+		for _, place := range sweep.Places(v.Ranges, v.Settings) {
+			i := slices.IndexFunc(charts, func(c *chart.Chart) bool { return c.Title == place.Name })
+			if i < 0 {
+				i, charts = len(charts), append(charts, &chart.Chart{
+					Title: place.Name, Height: lanePixels * len(decisionLanes), Scale: chart.Lanes(decisionLanes),
+					Times: []chart.Tick{{At: margin, Label: place.Low}, {At: 100 - margin, Label: place.High}},
+				})
+			}
+			if c := charts[i]; lane >= 0 {
+				c.Dots = append(c.Dots, chart.Dot{
+					Class: standing.Class, Tip: tip(v.Settings, standing.Text+standing.Where),
+					X: chart.Percent(margin + (100-2*margin)*place.At), Y: c.Scale.Y(float64(lane)),
+				})
+			}
+		}
+	}
+	return charts
+}
+
+// drawsOf returns the finished sweeps that drew from a run's very inputs, the newest first.
+func drawsOf(ctx context.Context, svc service.Service, run journal.Run) (all []*draws, _ error) {
+	runs, err := svc.Runs(ctx)
+	for _, listed := range sweepsAmong(runs) {
+		if !strings.HasPrefix(listed.Name, sweep.DrawsPrefix(run.Plan, run.Population)) {
+			continue
+		}
+		s := &sweepView{Name: listed.Name}
+		s.group(runsOf(runs, s.Name))
+		if d := s.Draws(); d != nil && d.Chances != nil {
+			all = append(all, d)
+		}
+	}
+	return all, err
+}
