@@ -45,6 +45,8 @@ type tripwire struct {
 	cues     atomic.Int64
 	// meddle, unless nil, is given each call first.
 	meddle func(*link.Call)
+	// see, unless nil, is given every message.
+	see func(link.Message)
 }
 
 func (w *tripwire) tripped() bool { return w.cues.Load() >= 3 }
@@ -69,6 +71,9 @@ func (w *tripwire) pass(from, to *link.Link) {
 		}
 		if m.Status != nil {
 			m.Status.Memory += map[bool]int64{true: 1, false: -1}[w.conducts]
+		}
+		if w.see != nil {
+			w.see(m)
 		}
 		if w.meddle != nil && m.Call != nil {
 			w.meddle(m.Call)

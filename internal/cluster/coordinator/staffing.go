@@ -173,7 +173,8 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 		if slices.Contains(p.crew, w.Instance) {
 			w.plays = max(w.plays-1, 0)
 		}
-		if !seen[w.Instance] && !slices.Contains(p.barred, w.Instance) {
+		stranded := m.status.Threads == 0 // Its coordinator could not fetch the inputs.
+		if !stranded && !seen[w.Instance] && !slices.Contains(p.barred, w.Instance) {
 			all, seen[w.Instance] = append(all, w), true
 		}
 	}

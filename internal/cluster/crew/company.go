@@ -223,6 +223,11 @@ func (c *Company) Dismiss() {
 	c.vacate(func(*seat) bool { return true })
 }
 
+// IsFar reports whether it has troupes, and all are on other workers.
+func (c *Company) IsFar() bool {
+	return len(c.seats) > 0 && !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.hand == c.own })
+}
+
 // Reach returns the threads that have troupes, or are about to, and the time that an exchange takes in any case.
 func (c *Company) Reach() (threads int, wait time.Duration) {
 	hands := slices.Collect(maps.Keys(c.held()))

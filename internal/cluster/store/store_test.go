@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
 )
 
 func open(t *testing.T, dir string, budget int64) *Store {
@@ -83,5 +85,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 	if _, err := Open(dir, 1, slog.Default()); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestReplacingKeepsOnlyTheLatestItemOnDisk(t *testing.T) {
+	dir, key := t.TempDir(), Key{1}
+	for _, item := range []string{"earlier", "the latest"} {
+		s := must.Have(Open(dir, 1<<20, slog.New(slog.DiscardHandler)))
+		s.Replace(key, 0, []byte("never written"))
+		s.Replace(key, 0, []byte(item))
+		s.Close()
+		if got := string(s.Read(key)[0]); got != item || s.Size() > int64(len(item))+12 {
+			t.Errorf("it has %q in %d bytes, want %q", got, s.Size(), item)
+		}
 	}
 }

@@ -222,7 +222,23 @@ func (p *play) cast(job *engine.Job, casting engine.Casting) engine.Company {
 	all := link.Seat{Shards: dispatch.Range{To: job.Shards()}, Casting: casting, Began: p.began}
 	log := p.log.With("run", p.Claim.Run, "lottery", casting.Lottery.Number)
 	company := p.crew.NewCompany(all, job.Roster().Len(), p, log)
-	return engine.Company{Cast: company.Cast, Dismiss: company.Dismiss, Slack: func() int {
+	cast := func(ctx context.Context, cue *troupe.Cue) (answers []*troupe.Answer, err error) {
+		if !company.IsFar() { // The guard judges this process by its own troupe.
+			return company.Cast(ctx, cue)
+		}
+		job, tried := memoryJob(*p.order.Load(), p.began), false
+		job.Unload = p.end
+		err = p.memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
+			if tried {
+				return link.ErrGone // It has made way for another job.
+			}
+			tried = true
+			answers, err = company.Cast(ctx, cue)
+			return err
+		})
+		return answers, err
+	}
+	return engine.Company{Cast: cast, Dismiss: company.Dismiss, Slack: func() int {
 		threads, wait := company.Reach()
 		return threads*int(wait/crew.PerPlay) + job.Alone(casting, threads).Slack()
 	}}
@@ -237,6 +253,7 @@ func (p *play) round(ctx context.Context, task *engine.Task) (*engine.Result, er
 	if err != nil {
 		return nil, err
 	}
+	order.Claim.After = math.MaxUint64 // The play outlasts any change of leader.
 	answer, err := p.call(ctx, "", order)
 	if err != nil {
 		return nil, err
@@ -260,7 +277,9 @@ func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*trou
 func (p *play) Far(ctx context.Context, instance string, cue *link.Cue) (*troupe.Answer, error) {
 	order := *p.order.Load()
 	order.Cue, order.Blobs = cue, nil
-	p.seated.Store(cue.ID, instance)
+	if ctx.Err() == nil {
+		p.seated.Store(cue.ID, instance)
+	}
 	told, err := p.call(ctx, instance, order)
 	if err != nil {
 		return nil, err

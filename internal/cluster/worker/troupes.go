@@ -57,15 +57,15 @@ func (w *Worker) seatFor(order link.Order, place link.Seat, afresh bool) (*seat,
 	s.expiry = time.AfterFunc(seatExpiry, func() { w.dismiss(s.ID) })
 	s.linger = time.AfterFunc(linger, func() { w.computations.standAside(s.computation) })
 	context.AfterFunc(s.life, func() { w.dismiss(s.ID) })
-	go w.memory.Hold(s.life, s.memoryJob(order), s.unload)
+	go w.memory.Hold(s.life, memoryJob(order, s.Began), s.unload)
 	w.seats.byID[s.ID] = s
 	return s, nil
 }
 
 func (s *seat) unload() { s.troupe.Store(nil) }
 
-func (s *seat) memoryJob(order link.Order) memory.Job {
-	return memory.Job{ID: order.Inputs, Priority: int(order.Priority), Began: s.Began}
+func memoryJob(order link.Order, began time.Time) memory.Job {
+	return memory.Job{ID: order.Inputs, Priority: int(order.Priority), Began: began}
 }
 
 func (w *Worker) dismiss(id uint64) {
@@ -130,7 +130,7 @@ func (w *Worker) follow(s *seat, order link.Order, cue *troupe.Cue) (answer *tro
 	s.expiry.Reset(seatExpiry)
 	s.linger.Stop()
 	defer s.linger.Reset(linger)
-	job := s.memoryJob(order)
+	job := memoryJob(order, s.Began)
 	job.Unload = s.unload
 	err = w.memory.Do(s.life, job, 1, func(ctx context.Context, _ int) error {
 		w.computations.resume(s.computation, order.Priority)
