@@ -44,7 +44,7 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 				switch end, late := s.built<<load.PageBits, &s.late[stripe]; {
 				case int64(beat.At) >= end:
 					s.pageOf(beat).wait(beat)
-				case int64(beat.At)+mostSingly*beat.Period() < end:
+				case int64(beat.At)+mostSingly*beat.Period() < end || late.tries > s.mostLateTries():
 					s.noteLate()
 					late.quick = append(late.quick, beat)
 				default:

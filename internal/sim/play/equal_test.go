@@ -90,6 +90,9 @@ func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bo
 	p := play.New(stage, config.Lottery, root.Origin)
 	for rounds := 0; p.Reached < root.End; rounds++ {
 		must.Have(0, p.Advance(t.Context(), root.End, math.MaxInt64))
+		if random.IntN(4) == 0 {
+			p.Settle()
+		}
 		if random.IntN(2*rounds+16) == 0 {
 			var saved play.Saved
 			must.Have(0, json.Unmarshal(must.Have(json.Marshal(p.Save())), &saved))

@@ -36,13 +36,18 @@ func (s *site) takeSlowBeats() {
 	}
 }
 
-// takeQuickBeats does so in the blocks before a second, at least.
-func (s *site) takeQuickBeats(until int64) {
+// mostLateTries returns how many cost as much as building its blocks.
+func (s *site) mostLateTries() int64 {
 	const triesPerBlock = 128
+	return min(int64(s.blocks), s.built-s.first) * triesPerBlock
+}
+
+// takeQuickBeats does so in the blocks, or else goes back: at least to a second.
+func (s *site) takeQuickBeats(until int64) {
 	if !s.hasLate.Load() {
 		return
 	}
-	most := min(int64(s.blocks), s.built-s.first) * triesPerBlock
+	most := s.mostLateTries()
 	from := min(s.built, until>>load.PageBits+1)
 	for i := range s.late {
 		late := &s.late[i]
@@ -59,7 +64,6 @@ func (s *site) takeQuickBeats(until int64) {
 	}
 	if s.lateTries > most {
 		s.goBack(from)
-		s.build(until)
 	}
 }
 

@@ -109,7 +109,7 @@ func (p *Play) Dropped() bool {
 // Advance plays one more round on the way to a second. Reached stops there, or where Events is over a budget.
 func (p *Play) Advance(ctx context.Context, until, budget int64) error {
 	if p.frontier >= until || p.Events > budget {
-		p.settle(min(p.frontier, until), budget)
+		p.settle(min(p.frontier, until), budget, func() {})
 		return nil
 	}
 	return cmp.Or(p.round(ctx, until, budget), ctx.Err())
@@ -127,8 +127,7 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 		if i == 0 {
 			answers, err = p.Cast(ctx, cue)
 		} else {
-			p.settle(p.frontier, budget)
-			p.build(cue.Ahead)
+			p.settle(p.frontier, budget, func() { p.build(cue) })
 		}
 		return err
 	})
@@ -145,6 +144,7 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.pace.adapt(cue, &found)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips
+	p.buildUpTo(func(*site) int64 { return p.frontier }) // A site that has gone back lacks some of the final load.
 	return nil
 }
 
@@ -161,8 +161,8 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	}
 	for _, s := range p.sites {
 		s.watch(cue)
-		cue.Window = s.build(cue.Window)
 	}
+	cue.Window = p.buildUpTo(func(*site) int64 { return cue.Window })
 	p.horizon = cue.Horizon
 	var stale []*block
 	for _, s := range p.sites {
@@ -186,14 +186,26 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	return cue
 }
 
-// build has each site do so, while the cast is at work.
-func (p *Play) build(until int64) {
-	const worthSharing = 4
-	isFar := func(s *site) bool { return s.blocks > 0 && until>>load.PageBits > s.built+worthSharing }
-	parallel.ForIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) {
-		p.sites[i].takeSlowBeats()
-		p.sites[i].build(until)
+// build has each site do so, while the cast is at work. It stops where the cue has more watched, or all the beats of
+// that would come late.
+func (p *Play) build(cue *troupe.Cue) {
+	p.buildUpTo(func(s *site) int64 {
+		if watch := cue.Sites[s.number].Watch; len(watch) > 0 {
+			return min(cue.Ahead, watch[0].From&-load.PageSeconds)
+		}
+		return cue.Ahead
 	})
+}
+
+// buildUpTo has each site do so for a second of its own. It returns how far all have come.
+func (p *Play) buildUpTo(second func(*site) int64) int64 {
+	const worthSharing = 4
+	isFar := func(s *site) bool { return second(s)>>load.PageBits > s.built+worthSharing && s.blocks > 0 }
+	reached := make([]int64, len(p.sites))
+	parallel.ForIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) {
+		reached[i] = p.sites[i].build(second(p.sites[i]))
+	})
+	return slices.Min(reached)
 }
 
 // ttl returns that of the key set at the frontier.
@@ -202,7 +214,8 @@ func (p *Play) ttl() int64 { return p.Schedule.Sets[p.Schedule.SetAt(p.frontier)
 func (p *Play) volume() int64 { return troupe.VolumeSeconds(p.ttl()) }
 
 // settle moves Reached on through final seconds, unless the budget runs out on the way.
-func (p *Play) settle(until, budget int64) {
+// While the gauges are given those, it lets later pages be built.
+func (p *Play) settle(until, budget int64, build func()) {
 	const every, worthSharing = 1 << 8, 1 << 12
 	span, before := keyset.Span{From: p.Reached, To: p.Reached}, p.Events
 	for span.To < until && p.Events <= budget {
@@ -221,6 +234,19 @@ func (p *Play) settle(until, budget int64) {
 			p.Events, p.Unpaid = p.Events+p.Unpaid, 0
 		}
 	}
-	parallel.ForIf(p.Events-before > worthSharing, len(p.sites), func(i int) { p.sites[i].read(span) })
+	many := p.Events-before > worthSharing
+	for _, s := range p.sites {
+		s.findFinal(span)
+	}
+	parallel.ForIf(many, 1+len(p.sites), func(i int) {
+		if i == 0 {
+			build()
+		} else {
+			p.sites[i-1].read(span)
+		}
+	})
+	for _, s := range p.sites {
+		s.dropPages(span.To)
+	}
 	p.Reached = span.To
 }

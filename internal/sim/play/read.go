@@ -17,15 +17,19 @@ type extract struct {
 	storms []storm
 }
 
-// read gives the gauge some final seconds, and drops the pages before their end.
-func (s *site) read(span keyset.Span) {
-	const atOnce, worthSharing = 64, 8
+// findFinal lists the blocks that lose any query, in some final seconds.
+func (s *site) findFinal(span keyset.Span) {
 	s.final = s.final[:0]
 	for b := range s.blocksIn(span) {
 		if b.losing != (load.Seconds{}) {
 			s.final = append(s.final, b)
 		}
 	}
+}
+
+// read gives the gauge those seconds. It reads nothing else that a later page bears on.
+func (s *site) read(span keyset.Span) {
+	const atOnce, worthSharing = 64, 8
 	for blocks := range slices.Chunk(s.final, min(atOnce, s.mostBlocks/2)) {
 		s.extracts = append(s.extracts, make([]extract, max(len(blocks)-len(s.extracts), 0))...)
 		parallel.ForIf(len(blocks) > worthSharing, len(blocks), func(i int) {
@@ -35,7 +39,6 @@ func (s *site) read(span keyset.Span) {
 			s.take(&s.extracts[i])
 		}
 	}
-	s.dropPages(span.To)
 }
 
 func (s *site) extract(x *extract, b *block, span keyset.Span) {

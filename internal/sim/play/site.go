@@ -39,7 +39,7 @@ type site struct {
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
 	storms          storms
-	// final and extracts are room for read.
+	// final is as in findFinal, and extracts is room for read.
 	final    []*block
 	extracts []extract
 }
