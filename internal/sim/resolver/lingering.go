@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -35,6 +37,7 @@ func (w *World) findRelics() {
 			add(relic{from: replaced, served: set.ZoneSince + w.slowest, ttl: w.DataTTL})
 		}
 	}
+	slices.SortFunc(w.relics, func(a, b relic) int { return cmp.Compare(a.from, b.from) })
 }
 
 // relics is what a program may still have of them.
@@ -46,7 +49,11 @@ type relics struct {
 // relicsAt returns that, and when it may change.
 func (w *World) relicsAt(p *profile.Profile, now int64) (held relics, until int64) {
 	until = keyset.Never
-	for _, r := range w.relics {
+	for i := 0; i < len(w.relics) && w.relics[i].from < until; i++ {
+		r := &w.relics[i]
+		if now >= r.served+r.ttl {
+			continue
+		}
 		switch end := r.served + p.CappedTTL(r.ttl); {
 		case r.badSigners != 0 && !p.KeepsTwiceBadSet, r.from >= end, now >= end:
 		case now < r.from:
