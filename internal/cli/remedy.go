@@ -35,7 +35,10 @@ Each option is a folder in DIR, whose files have been rehearsed as they are, on 
 and are a go in every phase. So they are with at least nine of ten other seeds, and with each
 owner acting on the last day allowed. In a real rollover only the current phase and the forecast
 count, and nothing is asked for a day before the record's latest step or observation. It warns
-of a later day that has passed. It exits 3 if it finds none.`,
+of a later day that has passed. It exits 3 if it finds none.
+
+Each option is written as soon as it is found. At --timeout or an interrupt it shows those, or
+else its best try and what still blocks that.`,
 		Example: `  rollcall remedy first --output options
   rollcall remedy first --output options --letters --force`,
 		Args:              arguments("RUN"),
@@ -50,27 +53,42 @@ of a later day that has passed. It exits 3 if it finds none.`,
 }
 
 func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) error {
-	result, err := study(a, cmd, remedy.Study, name,
-		func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Result, error) {
-			result, err := remedy.Find(ctx, scratch, run, query)
-			if err != nil {
-				return nil, err
+	find := func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Result, error) {
+		guard := a.output
+		write := func(result *remedy.Result) error {
+			err := guard.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
+			guard.Force = true // What is there now is this search's own.
+			return err
+		}
+		query.Found = func(result *remedy.Result, o *remedy.Option) error {
+			err := write(result)
+			if err == nil && !isTerminal(a.stderr) {
+				a.notef("Wrote an option to %s: %s", dir, o.Summary)
 			}
-			result.Output = dir
-			// Even no options replace those of an earlier search, which would pass for this one's.
-			return result, a.output.Folder(dir, func(draft string) error { return result.Write(ctx, draft) })
-		})
-	if err != nil {
-		return err
+			return err
+		}
+		result, err := remedy.Find(ctx, scratch, run, query)
+		if result == nil {
+			return nil, err
+		}
+		result.Output = dir
+		if err == nil && len(result.Options) == 0 { // That replaces an earlier search's, which would pass for this one's.
+			err = write(result)
+		}
+		return result, err
 	}
+	return study(a, cmd, remedy.Study, name, find, func(result *remedy.Result) error { return a.showRemedy(result, dir) })
+}
+
+func (a *app) showRemedy(result *remedy.Result, dir string) error {
 	for _, o := range result.Options {
 		o.Overdue = result.Overdue(o, time.Now())
 	}
-	err = a.print(result, func(s *screen) {
+	err := a.print(result, func(s *screen) {
 		drawRemedy(s, result, dir)
 		a.suggest(s, afterRemedy(result)...)
 	})
-	if err == nil && result.Decision != report.Go && len(result.Options) == 0 {
+	if err == nil && result.Decision != report.Go && len(result.Options) == 0 && !result.Stopped {
 		return fault.Refusedf("nothing that was tried makes run %s a go", result.Run)
 	}
 	return err

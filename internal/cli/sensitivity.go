@@ -38,15 +38,17 @@ A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled 
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			find := func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*sensitivity.Result, error) {
-				return sensitivity.Find(ctx, scratch, run, query)
+				result, err := sensitivity.Find(ctx, scratch, run, query)
+				if err != nil {
+					return nil, err
+				}
+				return result, nil
 			}
-			result, err := study(a, cmd, sensitivity.Study, args[0], find)
-			if err != nil {
-				return err
-			}
-			return a.print(result, func(s *screen) {
-				drawSensitivity(s, result)
-				a.suggest(s, try("with the chart", "report", result.Run, "--html", "record.html"))
+			return study(a, cmd, sensitivity.Study, args[0], find, func(result *sensitivity.Result) error {
+				return a.print(result, func(s *screen) {
+					drawSensitivity(s, result)
+					a.suggest(s, try("with the chart", "report", result.Run, "--html", "record.html"))
+				})
 			})
 		},
 	}

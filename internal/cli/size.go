@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 
@@ -20,7 +23,8 @@ func (a *app) sizeCommand() *cobra.Command {
 with more or less. It first adds what is lacking, and then lowers the capacities that gained nothing.
 
 The answer is a go on the run's own seeds, with every query simulated, and has no room to spare.
-For an answer that holds on other seeds too, use remedy. It exits 3 if no capacity makes a go.`,
+For an answer that holds on other seeds too, use remedy. It exits 3 if no capacity makes a go.
+At --timeout or an interrupt it gives the least go so far.`,
 		Example: `  rollcall size first
   rollcall size first --output sized.yaml`,
 		Args:              arguments("RUN"),
@@ -33,24 +37,37 @@ For an answer that holds on other seeds too, use remedy. It exits 3 if no capaci
 }
 
 func (a *app) size(cmd *cobra.Command, name, file string) error {
-	result, err := study(a, cmd, remedy.SizeStudy, name, remedy.Size)
-	if err != nil {
-		return err
+	var write func([]byte) error
+	if file != "" && !a.output.IsStream(file) {
+		write = func(plan []byte) error {
+			err := a.writeBytes(file, plan)
+			a.output.Force = true // What is there now is this search's own.
+			return err
+		}
 	}
+	find := func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Sizing, error) {
+		return remedy.SizeAndTell(ctx, scratch, run, write)
+	}
+	return study(a, cmd, remedy.SizeStudy, name, find, func(z *remedy.Sizing) error { return a.showSizing(z, name, file) })
+}
+
+func (a *app) showSizing(result *remedy.Sizing, name, file string) error {
 	found := result.Decision == report.Go
 	if found && file != "" {
-		if err := a.writeBytes(file, []byte(result.Plan)); err != nil {
-			return err
+		if a.output.IsStream(file) { // It takes only the last.
+			if err := a.writeBytes(file, []byte(result.Plan)); err != nil {
+				return err
+			}
 		}
 		a.notef("Wrote the plan to %s", file)
 	}
-	err = a.print(result, func(s *screen) {
+	err := a.print(result, func(s *screen) {
 		drawSizing(s, result)
 		if result.Planned.Decision != report.Go {
 			a.suggest(s, try("every way to a go", "remedy", name, "--output", "options"))
 		}
 	})
-	if err == nil && !found {
+	if err == nil && !found && !result.Stopped {
 		return fault.Refusedf("no capacity makes run %s a go", result.Run)
 	}
 	return err

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/sweep"
@@ -14,14 +19,21 @@ import (
 // tidyingUp bounds the time that an interrupted search takes to delete its runs.
 const tidyingUp = 700 * time.Millisecond
 
-// study runs a search about a run behind a progress bar, and keeps its result for the console.
-// However the search ends, its own runs are deleted.
+// clusterThreads is what a search takes a cluster to have.
+const clusterThreads = 128
+
+// study runs a search about a run behind a progress bar, and keeps its result for the console. A search that is stopped
+// may have something to show for it, which it returns with its error. However it ends, its own runs are deleted.
 func study[Result any](
 	a *app, cmd *cobra.Command, kind, name string,
-	find func(context.Context, *sweep.Scratch, journal.Run) (Result, error),
-) (result Result, err error) {
+	find func(context.Context, *sweep.Scratch, journal.Run) (*Result, error), show func(*Result) error,
+) error {
 	scratch, tidy := sweep.NewScratch(kind), false
-	err = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+	if a.cluster != "" {
+		scratch.Threads = clusterThreads
+	}
+	var whole *Result
+	err := a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		run, err := svc.Run(ctx, name)
 		if err == nil {
 			run, err = service.Shown(ctx, svc, run)
@@ -30,22 +42,57 @@ func study[Result any](
 			return err
 		}
 		bar := a.startBar("rehearsing")
-		defer bar.stop()
+		stopNotes := a.noteProgress(bar, scratch)
 		scratch.Service, scratch.Progress = svc, bar.set
-		result, err = find(ctx, scratch, run)
-		if err != nil {
+		result, err := find(ctx, scratch, run)
+		stopNotes()
+		bar.stop()
+		stopped := fault.Unavailablef("the search had not ended") // A request that was cut short would blame a cluster.
+		switch {
+		case err == nil:
+		case result != nil: // At once, since an interrupt leaves little time.
+			return cmp.Or[error](show(result), stopped)
+		case ctx.Err() != nil && a.cluster == "":
+			return stopped
+		default:
 			return err
 		}
 		if err := service.KeepResult(ctx, svc, run, kind, result); err != nil {
 			a.notef("The console and the record will not show this result: %v", err)
 		}
-		tidy = scratch.Discard(ctx) == nil
+		whole, tidy = result, scratch.Discard(ctx) == nil
 		return nil
 	})
-	if tidy || scratch.Rehearsals() == 0 {
-		return result, err
+	if !tidy && scratch.Rehearsals() > 0 {
+		a.discard(cmd, scratch)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), tidyingUp)
+	if err != nil {
+		return err
+	}
+	return show(whole)
+}
+
+// noteProgress writes a line now and then where no bar can be drawn, until it is stopped.
+func (a *app) noteProgress(bar *progressBar, scratch *sweep.Scratch) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var noting sync.WaitGroup
+	noting.Go(func() {
+		for bar.bar == nil && parallel.Sleep(ctx, noteEvery) {
+			a.notef("%s, %s begun", bar.label.Load(), display.Plural(scratch.Rehearsals(), "rehearsal"))
+		}
+	})
+	return func() {
+		cancel()
+		noting.Wait()
+	}
+}
+
+func (a *app) discard(cmd *cobra.Command, scratch *sweep.Scratch) {
+	limit := tidyingUp
+	if cmd.Context().Err() == nil && a.cluster == "" { // The folder must first be opened again.
+		limit = stuckAfter
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), limit)
 	defer cancel()
 	discard := func(ctx context.Context, svc service.Service) error {
 		scratch.Service = svc
@@ -54,5 +101,4 @@ func study[Result any](
 	if a.connect(ctx, discard) != nil {
 		a.notef("The search's own runs may be left. To remove them, run: rollcall delete %s", scratch.Name)
 	}
-	return result, err
 }

@@ -13,7 +13,7 @@ import (
 
 // CheckFile returns the refusal that File would, so that a command can give it before any long work.
 func (g Guard) CheckFile(path string) error {
-	if g.isStream(path) {
+	if g.IsStream(path) {
 		return nil
 	}
 	_, err := g.locateFile(path)
@@ -39,7 +39,7 @@ func (g Guard) locateFile(path string) (string, error) {
 // A new file gets perm, less the umask; a replaced one is no more open than it was.
 // A pipe, a terminal or standard output is written to as it is.
 func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	if g.isStream(path) {
+	if g.IsStream(path) {
 		return stream(path, write)
 	}
 	target, err := g.locateFile(path)
@@ -78,7 +78,8 @@ func (g Guard) publish(draft, target string) error {
 	return atomicfile.Claim(draft, target)
 }
 
-func (g Guard) isStream(path string) bool {
+// IsStream reports whether what is written to a path cannot be replaced, as with a pipe.
+func (g Guard) IsStream(path string) bool {
 	info, err := os.Stat(path)
 	if err != nil {
 		return false

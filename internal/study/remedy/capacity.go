@@ -163,6 +163,7 @@ func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error)
 func (s *search) trimCapacity(ctx context.Context, ample *trial) (*trial, error) {
 	z := s.newShrinking(ample)
 	z.setNotch(widestNotch)
+	z.forOtherSeeds = true
 	err := z.takeBack(ctx)
 	return z.best, err
 }

@@ -29,10 +29,12 @@ func (s *search) afterCheckpoint(ctx context.Context) (ok bool, err error) {
 	}
 	s.plan, s.past = &p, s.past+1
 	s.closest, s.lesson = nil, nil
+	s.latest = nil
 	s.holdTo(nil)
 	s.begin("adding a checkpoint", 0)
-	s.base, err = s.examine(ctx, change{plan: s.plan})
+	base, err := s.examine(ctx, change{plan: s.plan})
 	if err == nil {
+		s.base = base
 		err = s.findStrain(ctx)
 	}
 	return err == nil, err

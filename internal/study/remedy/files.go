@@ -46,8 +46,9 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	o.Rough = t.rough
 	o.Goes = t.goes
 	o.OtherSeeds = otherSeeds
-	if t.roomy > 0 {
-		o.OtherSeeds, o.SeedsWithRoom = 0, t.roomy
+	if t.roomy {
+		o.SeedsWithRoom = t.goes
+		o.Goes, o.OtherSeeds = 0, 0
 	}
 	run, err := s.open(ctx, t)
 	if err != nil {

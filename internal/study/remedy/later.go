@@ -153,17 +153,49 @@ func (s *search) delay(ctx context.Context, from *trial, step, through int) (*tr
 func (s *search) shortestMove(
 	ctx context.Context, from *trial, m move, least, through, probes int,
 ) (found *trial, err error) {
-	_, err = sweep.Earliest(m.days+1-least, probes, func(i int) (bool, error) {
-		m.days = least + i
-		p := m.of(from.plan)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	try := func(ctx context.Context, s *search, i int) (*trial, error) {
+		p := move{m.first, m.end, m.direction, least + i}.of(from.plan)
 		if !s.keepsRules(p, through) {
-			return false, ctx.Err()
+			return nil, ctx.Err()
 		}
-		t, err := s.tryDates(ctx, from, p, through)
-		if t.goThrough(through) {
+		return s.tryDates(ctx, from, p, through)
+	}
+	count, threads := m.days+1-least, threadsFor(s.run.Resolvers/max(s.oneIn, 1))
+	passed, begun := map[int]bool{}, map[int]bool{}
+	_, err = sweep.Earliest(count, probes, func(i int) (bool, error) {
+		for _, next := range likelyNext(count, probes, passed, found != nil) {
+			begun[next] = begun[next] ||
+				s.foresee(ctx, threads, func(ctx context.Context, f *search) { _, _ = try(ctx, f, next) })
+		}
+		t, err := try(ctx, s, i)
+		passed[i] = t.goThrough(through)
+		if passed[i] {
 			found = t
 		}
-		return t.goThrough(through), err
+		return passed[i], err
 	})
 	return found, err
+}
+
+// likelyNext returns the dates that sweep.Earliest may ask about after the one at hand: the next few of its walk, or
+// one on each side once it is halving.
+func likelyNext(count, probes int, passed map[int]bool, halving bool) []int {
+	after := func(answer bool, most int) []int {
+		var asked []int
+		_, _ = sweep.Earliest(count, probes, func(i int) (bool, error) {
+			if known, ok := passed[i]; ok {
+				return known, nil
+			}
+			asked = append(asked, i)
+			return answer, nil
+		})
+		return asked[1:min(1+most, len(asked))]
+	}
+	if halving {
+		return append(after(false, 1), after(true, 1)...)
+	}
+	const few = 6
+	return after(false, few)
 }

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // A lever's search returns a go that builds on a trial, or nil if it finds none.
@@ -40,43 +41,60 @@ func (s *search) pullLevers(ctx context.Context, result *Result, query Query) er
 // pullTogether has some levers search side by side, since one search alone leaves the workers idle
 // between its rounds. None sees what another is doing, so the result does not depend on timing.
 func (s *search) pullTogether(ctx context.Context, some []lever, result *Result, query Query) error {
-	forks, found := make([]*search, len(some)), make([]*trial, len(some))
-	group, searching := errgroup.WithContext(ctx)
+	forks, found := make([]*search, len(some)), make([]*Option, len(some))
+	var mu sync.Mutex
+	group, searching := parallel.WithContext(ctx)
 	for i, l := range some {
-		forks[i] = s.fork()
-		forks[i].begin(l.doing, 1/float64(len(levers)+1))
-		group.Go(func() (err error) {
-			found[i], err = forks[i].playLast(searching, l)
-			forks[i].show(1, l.doing)
-			return err
+		f := s.fork()
+		forks[i] = f
+		f.begin(l.doing, 1/float64(len(levers)+1))
+		group.Go(func() error {
+			t, err := f.playLast(searching, l)
+			f.show(1, l.doing)
+			if t == nil || err != nil {
+				return err
+			}
+			o, err := f.offer(searching, t, query)
+			if o == nil || err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			o.Lever, found[i] = l.name, o
+			result.setOptions(found)
+			if query.Found == nil {
+				return nil
+			}
+			return query.Found(result, o)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	err := group.Wait()
 	before := len(s.paid)
 	for i, l := range some {
 		s.join(forks[i])
-		switch {
-		case found[i] == nil && len(forks[i].paid) > before:
+		if err == nil && found[i] == nil && len(forks[i].paid) > before {
 			result.NotEnough = append(result.NotEnough, l.name)
-		case found[i] != nil && !result.offers(found[i]):
-			option, err := s.offer(ctx, found[i], query)
-			if err != nil {
-				return err
-			} else if option != nil {
-				result.Options = append(result.Options, option)
-				option.Lever, option.Folder = l.name, fmt.Sprint(len(result.Options))
-			}
 		}
 	}
-	return nil
+	return err
+}
+
+// setOptions numbers those that the levers have found so far. Two may have come to the same change.
+func (r *Result) setOptions(found []*Option) {
+	r.Options = r.Options[:0]
+	for _, o := range found {
+		if o != nil && !slices.ContainsFunc(r.Options, func(other *Option) bool { return other.trial.key == o.trial.key }) {
+			r.Options = append(r.Options, o)
+			o.Folder = fmt.Sprint(len(r.Options))
+		}
+	}
 }
 
 // fork returns a search that knows what this one does, and shares only its reports and its progress bar.
 func (s *search) fork() *search {
 	f := *s
-	f.paid = maps.Clone(s.paid)
+	f.paid, f.bill = maps.Clone(s.paid), newBill()
+	f.bill.addAll(s.bill)
 	f.holdTo(nil)
 	return &f
 }
@@ -84,20 +102,19 @@ func (s *search) fork() *search {
 // join takes in what a fork has found out.
 func (s *search) join(f *search) {
 	maps.Copy(s.paid, f.paid)
+	s.bill.addAll(f.bill)
 	s.noteClosest(f.closest)
+	if s.latest == nil || s.latest.hoped && f.latest != nil && !f.latest.hoped {
+		s.latest = f.latest
+	}
 	s.lesson = cmp.Or(s.lesson, f.lesson)
-}
-
-// offers reports whether two levers have come to the same change.
-func (r *Result) offers(t *trial) bool {
-	return slices.ContainsFunc(r.Options, func(o *Option) bool { return o.trial.key == t.key })
 }
 
 // progress is one search's share of the progress bar, of which it has done a part.
 type progress struct {
 	doing       string
 	share, done float64
-	// whole is how far all have come, in steps.
+	// whole is how far all have come, in steps. It is nil in a search that only looks ahead.
 	whole *atomic.Int64
 }
 
@@ -105,6 +122,9 @@ type progress struct {
 func (s *search) show(done float64, doing string) {
 	const steps = 1 << 20
 	p := &s.progress
+	if p.whole == nil {
+		return
+	}
 	more := max(done-p.done, 0)
 	p.done += more
 	s.scratch.Show(min(float64(p.whole.Add(int64(more*p.share*steps)))/steps, 1), doing)

@@ -44,7 +44,7 @@ func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 }
 
 func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
-	s.left = s.allowance
+	s.allow(s.allowance)
 	unmended, err := s.examine(ctx, change{plan: best.plan})
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
 	} else if fewest != nil {
 		best = fewest
 	}
-	s.left = s.allowance * 2 / 3
+	s.allow(s.allowance * 2 / 3)
 	if s.dear() && len(best.owners) > 0 { // The owners have used up the margin that a fine choice would need.
 		const coarseTrials = 4
 		s.left = coarseTrials

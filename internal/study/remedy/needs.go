@@ -32,6 +32,7 @@ func (s *search) moreTasks(ctx context.Context, t *trial) (map[string][]task, er
 	if err != nil {
 		return nil, err
 	}
+	s.foresee(ctx, nearlySure, func(ctx context.Context, f *search) { _, _ = f.ownersInTrouble(ctx, f.base) })
 	states, tasks := t.plan.States(), map[string][]task{}
 	for _, owner := range t.owners {
 		tasks[owner] = slices.Clone(t.tasks[owner])

@@ -111,7 +111,9 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	o.Reason = t.own.Reason
 	o.Promised = t.own.Promised
 	o.Margin = s.margin(t.own)
-	owners, err := s.listOwners(ctx, s.base, t.owners, inTrouble)
+	owners, err := s.listOwners(ctx, s.base, t.owners, func(t *trial) (map[string]analysis.Tally, error) {
+		return s.ownersInTrouble(ctx, t)
+	})
 	if len(owners) > 0 {
 		o.Owners, o.Asks = owners, s.asks(t.change)
 		o.SpreadSeconds = t.assignments()[0].over

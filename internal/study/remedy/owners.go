@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -159,10 +160,13 @@ func (s *search) dropOwners(ctx context.Context, best *trial, demands []*userDem
 			best = t
 			owners = fewer
 			count = 4 * count
-		case count > 1:
+		case count > max(len(owners)/coarseness, 1):
 			count /= 2
-		case len(owners)-needed > s.left: // Too many to try singly, and the least useful is needed.
+		case len(owners)-needed > min(s.left, 2*coarseness): // Too many to try singly, and the least useful are needed.
+			s.cutShort = s.cutShort || count > 1
 			return best, nil
+		case count > 1:
+			count = 1
 		default:
 			needed++
 		}
@@ -217,5 +221,7 @@ func (s *search) testFirst(ctx context.Context, t *trial) ([]Owner, error) {
 		}
 		demands = append(demands, d)
 	}
-	return s.listOwners(ctx, t, cover(demands), unknown)
+	return s.listOwners(ctx, t, cover(demands), func(t *trial) (map[string]analysis.Tally, error) {
+		return s.ownersWith(ctx, t, unknown)
+	})
 }

@@ -11,6 +11,7 @@
 package remedy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -56,6 +57,8 @@ type Result struct {
 	// Ownerless counts an inventory's resolvers in trouble that name no owner. No option mends them.
 	Ownerless  analysis.Tally `json:"ownerless"`
 	Rehearsals int            `json:"rehearsals"`
+	// Stopped is set if the search was ended from outside. Its Options hold, but it might have found others.
+	Stopped bool `json:"stopped,omitempty"`
 }
 
 // Lever is a kind of change.
@@ -77,14 +80,18 @@ const (
 type Query struct {
 	// Letters asks for a letter to each owner that an option has mend its resolvers.
 	Letters bool
+	// Found, unless nil, is told of each option as it joins the result. That may renumber the others.
+	Found func(*Result, *Option) error
 }
 
 // Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.
+// If ctx ends once the run has been read, it returns what it has, together with the error.
 func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
 	s, err := newSearch(ctx, scratch, run)
-	if err != nil {
+	if s == nil {
 		return nil, err
 	}
+	defer s.ahead.end()
 	result := &Result{
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
 		Amendments: run.Amendments, Past: s.pastTrouble(), Options: []*Option{}, NotEnough: []Lever{},
@@ -93,14 +100,36 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if len(run.Seeds) > 0 {
 		result.Seeds = run.AllSeeds()
 	}
-	if !s.base.isGo() {
+	if err == nil && !s.base.isGo() {
 		err = s.findOptions(ctx, result, query)
 	}
 	if err == nil && !s.base.isGo() {
 		err = s.findWhatIsLeft(ctx, result)
 	}
-	result.Rehearsals = scratch.Rehearsals()
+	result.Rehearsals = s.bill.rehearsals()
+	if err != nil && ctx.Err() == nil {
+		return nil, err
+	} else if err != nil {
+		s.stop(ctx, result)
+	}
 	return result, err
+}
+
+// stop gives the best try of a search that can read and rehearse no more.
+func (s *search) stop(ctx context.Context, result *Result) {
+	result.Stopped = true
+	best := cmp.Or(s.latest, s.closest)
+	if len(result.Options) > 0 || best == nil || best.key == s.unchanged {
+		return
+	}
+	o, _ := s.describe(ctx, best) // It lacks only the counts of owners' resolvers that were not at hand.
+	if o.Decision == report.Go {
+		o.Decision, o.Reason = report.Undecided, "It is a go with the run's seed, but has yet to hold with others."
+		if best.hoped {
+			o.Reason = "It is a go against a root that drops nothing, but its overload has not been played."
+		}
+	}
+	result.Closest = o
 }
 
 func (s *search) pastTrouble() string {
@@ -162,8 +191,12 @@ func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error)
 	if err != nil || !t.isGo() {
 		return o, err
 	}
-	luck, err := s.trySeeds(ctx, t, true)
 	o.Decision = report.Undecided
+	if effortOf(t.own) > s.dearPlay {
+		o.Reason = "It is a go with the run's seed, but was not shown to hold with others."
+		return o, nil
+	}
+	luck, err := s.trySeeds(ctx, t, true)
 	o.Goes = luck.goes()
 	o.OtherSeeds = otherSeeds
 	o.Reason = fmt.Sprintf("It is a go with the run's seed, but with only %d of %d other seeds.", o.Goes, otherSeeds)

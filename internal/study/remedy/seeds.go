@@ -148,9 +148,12 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err error) {
 	defer s.holdTo(nil)
 	found, err := s.pullFirst(ctx, l)
-	for round := 0; found != nil && err == nil; round++ {
+	for round, last := 0, false; found != nil && err == nil; round++ {
 		s.show(1, "trying other seeds")
-		others, failure := s.trySeeds(ctx, found, false)
+		if hope := found; s.hopeful && s.dear() && s.bars != nil { // With a margin for them, the seeds seldom fail.
+			s.foresee(ctx, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
+		}
+		others, failure := s.luckOf(ctx, l, found)
 		if failure != nil {
 			return nil, failure
 		}
@@ -158,14 +161,15 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		if found.goes >= enoughSeeds && (best == nil || found.goes >= best.goes) {
 			best = found
 		}
-		if round == mostRounds || s.dear() && round == mostDearRounds {
+		if round == mostRounds || s.dear() && round == mostDearRounds || last || s.broke() && best != nil {
 			break
 		}
+		last = s.broke() // With an empty purse, a pull still comes to its most generous go.
 		if cushion := others.cushion(found.own, 0); cushion != nil && s.bars == nil {
 			s.lesson = &bar{found.own.Seed, cushion}
 		}
 		// Each other seed makes every later trial cost another rehearsal, so a dear search keeps them as a last resort.
-		higher := others.higherBars(found, round < ownRounds, !s.dear() || l.name == Mixture)
+		higher := others.higherBars(found, round < ownRounds, !s.dear() && !found.roomy || l.name == Mixture)
 		found, err = s.pullHarder(ctx, l, found, higher)
 	}
 	return best, err
@@ -199,7 +203,8 @@ func (s *search) pullHarder(ctx context.Context, l lever, last *trial, higher []
 
 // pull has a lever search from the run as it is, with a new allowance.
 func (s *search) pull(ctx context.Context, l lever) (*trial, error) {
-	s.left, s.cutShort = s.allowance, false
+	s.allow(s.allowance)
+	s.cutShort = false
 	from, err := s.examine(ctx, change{plan: s.plan})
 	if err != nil || from == nil {
 		return nil, err

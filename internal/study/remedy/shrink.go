@@ -6,10 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 // A shrinking lowers the capacities of a go for as long as it stays one.
@@ -22,8 +19,12 @@ type shrinking struct {
 	notch float64
 	// If frugal is set, a capacity whose overload takes long to play counts as too little.
 	frugal bool
+	// If forOtherSeeds is set, so does one that would be too dear to play on those.
+	forOtherSeeds bool
 	// brief holds the plans whose overload has proved not to.
 	brief []*plan.Plan
+	// lowered, unless nil, is called whenever best has changed.
+	lowered func(context.Context) error
 	// together holds the trials in which all lanes were lowered in proportion.
 	together []*trial
 }
@@ -34,7 +35,7 @@ const fineNotch, wideNotch, widestNotch = 1.01, 1.04, 1.12
 
 func (z *shrinking) setNotch(ifLarge float64) {
 	z.notch = fineNotch
-	if z.allowance < mostRehearsals {
+	if z.run.Resolvers > resolversPerPull/mostRehearsals {
 		z.notch = ifLarge
 	}
 }
@@ -70,13 +71,19 @@ func (z *shrinking) takeBack(ctx context.Context) error {
 func (z *shrinking) lower(ctx context.Context, ways []leeway) error {
 	tried, err := z.scale(ctx, ways)
 	z.together = append(z.together, tried...)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var foreseen *trial
 	for i := 0; i < len(ways) && len(ways) > 1 && err == nil; i++ {
 		way := ways[i]
 		way.most = min(way.most, z.lowest(z.best.plan, way.lane))
 		// Most lanes have nothing to spare by now, which one small step shows. In the smallest, luck could hide it.
 		const trialsToScale, small = 8, 100
 		if z.left < trialsToScale*(len(ways)-i) || way.most > small {
-			way.most = max(min(int64(float64(way.most)/z.notch/z.notch), way.most-1), way.least)
+			for k := i + 1; k < len(ways) && foreseen != z.best; k++ {
+				z.foreseePart(ctx, []leeway{z.stepDown(ways[k])}, 1)
+			}
+			foreseen, way = z.best, z.stepDown(way)
 			t, err := z.tryPart(ctx, []leeway{way}, 1)
 			if err != nil {
 				return err
@@ -89,10 +96,28 @@ func (z *shrinking) lower(ctx context.Context, ways []leeway) error {
 	return err
 }
 
+// stepDown returns a leeway whose most is a little less than the lane has.
+func (z *shrinking) stepDown(way leeway) leeway {
+	most := min(way.most, z.lowest(z.best.plan, way.lane))
+	way.most = max(min(int64(float64(most)/z.notch/z.notch), most-1), way.least)
+	return way
+}
+
+func (z *shrinking) foreseePart(ctx context.Context, ways []leeway, part float64) {
+	other := *z
+	other.brief, other.lowered = slices.Clone(z.brief), nil
+	z.foresee(ctx, threadsFor(z.run.Resolvers), func(ctx context.Context, f *search) {
+		other.search = f
+		_, _ = other.tryPart(ctx, ways, part)
+	})
+}
+
 // scale finds the least part of their most with which some lanes are a go. The less capacity, the longer its overload
 // takes to play, so it comes down in strides, and halves the last one.
 func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, err error) {
 	const stride = 4
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	least := 1.0
 	for _, way := range ways {
 		least = min(least, float64(max(way.least, 1))/float64(way.most))
@@ -103,6 +128,11 @@ func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, e
 		part := max(enough/stride, least)
 		if tooLittle > 0 {
 			part = math.Sqrt(enough * tooLittle)
+			for _, end := range []float64{enough, tooLittle} {
+				if max(end/part, part/end) > z.notch {
+					z.foreseePart(ctx, ways, math.Sqrt(end*part))
+				}
+			}
 		}
 		t, err := z.tryPart(ctx, ways, part)
 		switch {
@@ -136,8 +166,14 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 		}
 	}
 	t, err := z.try(ctx, c)
+	if t.isGo() && z.forOtherSeeds && otherSeeds*effortOf(t.own) > z.purse {
+		return unplayed, nil
+	}
 	if t.isGo() {
 		z.best, z.floors = t, floors
+		if z.lowered != nil {
+			err = z.lowered(ctx)
+		}
 	}
 	return t, err
 }
@@ -155,11 +191,7 @@ func (z *shrinking) overloadLasts(ctx context.Context, p *plan.Plan) (bool, erro
 	}
 	bare := *p
 	bare.Limits = nil
-	key := rehearsal{inputs{bare.Hash(), z.manifest.Hash()}, z.seeds[0]}
-	r, err := z.reports.Get(key, func() (report.Report, error) {
-		briefly := sweep.Manner{Effort: journal.Effort{StopEarly: true}}
-		return z.scratch.Rehearse(ctx, briefly, &bare, z.manifest, z.seeds[0])
-	})
+	r, err := z.rehearse(ctx, &bare, z.manifest, z.seeds[0])
 	if err == nil && r.PlayedUntil.IsZero() {
 		z.brief = append(z.brief, p)
 	}

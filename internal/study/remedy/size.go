@@ -40,6 +40,8 @@ type Sizing struct {
 	// Rough is as in an Option.
 	Rough      bool `json:"rough"`
 	Rehearsals int  `json:"rehearsals"`
+	// Stopped is set if the search was ended from outside. Harm and Plan are then those of the least go so far.
+	Stopped bool `json:"stopped,omitempty"`
 }
 
 // A SiteCapacity is in queries a second, at its lowest. Nil is no limit.
@@ -64,42 +66,83 @@ type Harm struct {
 
 // Size first adds the least capacity that makes a go. Then it lowers the lanes that gained none, as far as that stays
 // one. It leaves the run as it is, and its own rehearsals in scratch.
+// If ctx ends once the run has been read, it returns the least so far, together with the error.
 func Size(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*Sizing, error) {
+	return SizeAndTell(ctx, scratch, run, nil)
+}
+
+// SizeAndTell is Size that also passes on the plan of each lower go, in YAML, as it is found.
+func SizeAndTell(
+	ctx context.Context, scratch *sweep.Scratch, run journal.Run, found func(plan []byte) error,
+) (*Sizing, error) {
 	s, err := newSearch(ctx, scratch, run)
-	if err != nil {
+	if s == nil {
 		return nil, err
 	}
-	s.begin("adding capacity", 0.5)
-	ample, err := s.ampleCapacity(ctx, s.base)
-	if err != nil {
-		return nil, err
-	}
-	s.strained = true // If it is not, it soon will be.
-	z := s.newShrinking(ample)
+	defer s.ahead.end()
+	s.purse *= 2 // It has no other lever to pay for.
 	result := &Sizing{Run: run.Name, Seeds: run.AllSeeds(), Planned: s.harm(s.plan, s.base.own), Basis: s.base.Basis}
-	if ample.isGo() {
-		result.Rough, err = z.toTheLeast(ctx)
-		if err != nil {
-			return nil, err
-		}
+	z := &sizer{shrinking: s.newShrinking(s.base), result: result, found: found}
+	if err == nil {
+		err = z.find(ctx)
 	}
-	least, err := s.played(ctx, z.best.plan, s.manifest)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		return nil, err
 	}
-	result.Harm, result.Rehearsals = s.harm(z.best.plan, least), scratch.Rehearsals()
+	if result.Decision == "" {
+		result.Harm = result.Planned
+	}
+	result.Stopped, result.Rehearsals = err != nil, s.bill.rehearsals()
 	result.Needed = s.bySite(func(l lane) int64 { return needed(s.base.own, l) })
-	result.Curve = s.curve(append(z.together, s.base, ample))
+	result.Curve = s.curve(append(z.together, s.base, cmp.Or(z.ample, s.base)))
 	if s.capacityFrom() > 0 {
 		result.CapacityFrom = s.plan.Time(s.capacityFrom())
 	}
+	return result, err
+}
+
+// A sizer keeps its result at the least go so far.
+type sizer struct {
+	*shrinking
+	ample  *trial
+	result *Sizing
+	found  func(plan []byte) error
+}
+
+func (z *sizer) find(ctx context.Context) (err error) {
+	s := z.search
+	s.begin("adding capacity", 0.5)
+	ample, err := s.ampleCapacity(ctx, s.base)
+	if err != nil {
+		return err
+	}
+	s.strained = true // If it is not, it soon will be.
+	z.ample, z.shrinking = ample, s.newShrinking(ample)
+	z.lowered = z.settle
+	if err := z.settle(ctx); err != nil || !ample.isGo() {
+		return err
+	}
+	z.result.Rough, err = z.toTheLeast(ctx)
+	return err
+}
+
+// settle makes the best trial the result.
+func (z *sizer) settle(ctx context.Context) error {
+	least, err := z.played(ctx, z.best.plan, z.manifest)
+	if err != nil {
+		return err
+	}
+	z.result.Harm, z.result.Plan = z.harm(z.best.plan, least), ""
 	if least.Decision != report.Go {
-		result.Reason += s.onConnections()
-		return result, nil
+		z.result.Reason += z.onConnections()
+		return nil
 	}
 	text, err := z.best.plan.YAML()
-	result.Plan = string(text)
-	return result, err
+	z.result.Plan = string(text)
+	if err != nil || z.found == nil {
+		return err
+	}
+	return z.found(text)
 }
 
 // onConnections names each limit on connections that keeps a site from what it needs, and that no change can raise.
@@ -203,6 +246,13 @@ func (s *search) curve(trials []*trial) (curve []Harm) {
 
 // Outcome says what the search came to.
 func (z *Sizing) Outcome() string {
+	if z.Stopped {
+		text := "The search was stopped after " + display.Plural(z.Rehearsals, "rehearsal")
+		if z.Decision != report.Go {
+			return text + ", and had found no go. " + z.Reason
+		}
+		return text + ". This capacity is a go, but less may do. " + z.Reason
+	}
 	if z.Decision != report.Go {
 		var since string
 		if !z.CapacityFrom.IsZero() {

@@ -66,14 +66,21 @@ func (s *search) ownersWith(ctx context.Context, t *trial, wanted filter) (map[s
 	return tallyOwners(ctx, run, sweep.AtFault(t.Report), wanted)
 }
 
-// listOwners counts the wanted records of some owners, and puts those with the most users first.
-func (s *search) listOwners(ctx context.Context, t *trial, names []string, wanted filter) ([]Owner, error) {
+// ownersInTrouble is counted once for each rehearsal, and is then there even if the search has been stopped.
+func (s *search) ownersInTrouble(ctx context.Context, t *trial) (map[string]analysis.Tally, error) {
+	return s.tallies.Get(t.Run, func() (map[string]analysis.Tally, error) { return s.ownersWith(ctx, t, inTrouble) })
+}
+
+// listOwners has some owners' records counted, and puts those with the most users first.
+func (s *search) listOwners(
+	ctx context.Context, t *trial, names []string, count func(*trial) (map[string]analysis.Tally, error),
+) ([]Owner, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
 	owners := make([]Owner, len(names))
 	err := s.eachSeed(ctx, t, func(t *trial) (more bool, err error) {
-		tallies, err := s.ownersWith(ctx, t, wanted)
+		tallies, err := count(t)
 		for i, name := range names {
 			owners[i] = Owner{name, cmp.Or(owners[i].Tally, tallies[name])}
 			more = more || owners[i].Resolvers == 0

@@ -13,19 +13,12 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
-)
-
-// A lever may rehearse this many resolvers in all, within these numbers of rehearsals.
-// It is counted and not timed, so that every machine finds the same options.
-const (
-	resolversPerLever = 12_000_000
-	fewestRehearsals  = 14
-	mostRehearsals    = 150
 )
 
 // A search is the state of one call to Find, or of one lever in it: see fork.
@@ -48,7 +41,7 @@ type search struct {
 
 	// strained is set if a site is short in the run as it is, and onlyOverload if it has no other trouble.
 	strained, onlyOverload bool
-	// dearPlay is the events above which a large population's other seeds may go unplayed.
+	// dearPlay is the events above which a go's other seeds may go unplayed.
 	dearPlay int64
 	// hopeful is set while a go against a root that drops nothing passes for one.
 	hopeful bool
@@ -60,14 +53,23 @@ type search struct {
 	base, closest *trial
 	// reports holds that of each rehearsal so far, by whichever lever.
 	reports *memo.Memo[rehearsal, report.Report]
+	// tallies holds the owners in trouble, by the name of a rehearsal.
+	tallies *memo.Memo[string, map[string]analysis.Tally]
+	// latest is the last go on the run's seeds, if only against a root that drops nothing. It may be nil.
+	latest *trial
 	// paid marks the changes that have been counted against an allowance, or screened.
 	paid map[inputs]bool
+	ahead *lookAhead
 	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to
 	// be safe from chance.
 	lesson *bar
 
-	// The lever in use may spend allowance rehearsals, and has left of them.
+	// A pull of the lever in use may make allowance trials, and has left of them.
 	allowance, left int
+	// Its purse is empty when the bill comes to emptyAt. At stopAt the pull ends its trials, but for the few that it
+	// examines: those lead to a generous go.
+	bill                   *bill
+	purse, emptyAt, stopAt int64
 	// cutShort is set once it has asked for more.
 	cutShort bool
 	progress progress
@@ -80,7 +82,8 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	}
 	s := &search{scratch: scratch, run: run, plan: job.Plan(), planned: job.Plan(), trials: map[inputs]*trial{}}
 	s.reports, s.paid = memo.New[rehearsal, report.Report](math.MaxInt32), map[inputs]bool{}
-	s.dearPlay = 20_000_000
+	s.bill, s.tallies = newBill(), memo.New[string, map[string]analysis.Tally](math.MaxInt32)
+	s.ahead = newLookAhead(ctx, scratch.Threads)
 	s.progress.whole = new(atomic.Int64)
 	if s.plan.Limits == nil {
 		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
@@ -91,7 +94,7 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 		return nil, err
 	}
 	s.mendable = mendableCauses(s.plan.Limits.Except)
-	s.allowance = int(min(max(resolversPerLever/run.Resolvers, fewestRehearsals), mostRehearsals))
+	s.allowance = fewestRehearsals
 	// A rehearsal that has run to its end is a what-if as a whole. Any other run goes on from its saved steps.
 	if run.Actual || run.Saved < len(s.plan.Steps) {
 		s.fixed = run.Saved
@@ -122,16 +125,8 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if err != nil {
 		return nil, err
 	}
+	s.setBudget()
 	return s, s.findStrain(ctx)
-}
-
-// dear reports whether the population is so large that a search can afford only the fewest rehearsals.
-func (s *search) dear() bool { return s.allowance == fewestRehearsals }
-
-// begin gives a search a new allowance, and a share of the progress bar.
-func (s *search) begin(doing string, share float64) {
-	s.left, s.cutShort = s.allowance, false
-	s.progress = progress{whole: s.progress.whole, doing: doing, share: share}
 }
 
 // present is the moment before which no step may be put.
@@ -172,8 +167,10 @@ type trial struct {
 	// goes counts the other seeds with which it is a go, once they have been tried. See Option.Rough for rough.
 	goes  int
 	rough bool
-	// roomy is Option.SeedsWithRoom.
-	roomy int
+	// roomy is set if they stand for Option.SeedsWithRoom.
+	roomy bool
+	// hoped is set if it was judged against a root that drops nothing.
+	hoped bool
 }
 
 // try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.
@@ -199,7 +196,7 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 		return known, nil
 	}
 	if !s.paid[t.key] {
-		if s.left == 0 {
+		if s.left == 0 || !by.Keep && s.bill.total() >= s.stopAt {
 			s.cutShort = true
 			return nil, nil
 		}
@@ -213,6 +210,12 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 	s.trials[t.key] = t
 	if s.bars == nil && (!s.hopeful || !t.isGo()) {
 		s.noteClosest(t)
+	}
+	t.hoped = s.hopeful
+	if t.own.Decision == report.Go {
+		s.latest = t
+	} else if s.latest != nil && s.latest.key == t.key {
+		s.latest = nil
 	}
 	return t, nil
 }
@@ -300,11 +303,14 @@ func (s *search) rehearse(
 func (s *search) rehearseBy(
 	ctx context.Context, by sweep.Manner, p *plan.Plan, m *population.Manifest, seed uint64,
 ) (report.Report, error) {
-	key := inputs{p.Hash(), m.Hash()}
-	return s.reports.Get(rehearsal{key, seed}, func() (report.Report, error) {
-		by.Effort = s.effortFor(key)
+	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed}
+	r, err := s.reports.Await(ctx, key, func() (report.Report, error) {
+		by.Effort = s.effortFor(key.inputs)
+		if p.Limits == nil { // It only asks how long the play is.
+			by.Effort = journal.Effort{StopEarly: true}
+		}
 		r, err := s.scratch.Rehearse(ctx, by, p, m, seed)
-		if err != nil {
+		if err != nil || p.Limits == nil {
 			return r, err
 		}
 		for i, phase := range r.Phases {
@@ -312,6 +318,10 @@ func (s *search) rehearseBy(
 		}
 		return sweep.Ahead(r, s.past), nil
 	})
+	if err == nil {
+		s.bill.add(key, r)
+	}
+	return r, err
 }
 
 // decidingLimit is the harder of a phase's two. Where the play had ended, the unknown say nothing of what is lacking.

@@ -2,6 +2,7 @@ package remedy
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/journal"
@@ -14,7 +15,8 @@ import (
 // screened returns a report that says whether a trial is a go on one seed. Playing overload is the dear part of a
 // rehearsal, so it first asks a root that drops nothing. That settles it, unless it is a go and some site is short.
 func (s *search) screened(ctx context.Context, by sweep.Manner, t *trial, seed uint64) (report.Report, error) {
-	if s.strained && !s.onlyOverload && t.key != (inputs{s.plan.Hash(), s.unchanged.population}) {
+	asItIs := t.key == inputs{s.plan.Hash(), s.unchanged.population} && slices.Contains(s.seeds, seed)
+	if s.strained && !s.onlyOverload && !asItIs {
 		r, err := s.rehearseBy(ctx, by, sweep.Unlimited(t.plan), t.manifest, seed)
 		if err != nil || r.Decision != report.Go || s.hopeful || s.capacityFrom() == 0 && s.isAmple(t.plan, r) {
 			return r, err
@@ -26,30 +28,25 @@ func (s *search) screened(ctx context.Context, by sweep.Manner, t *trial, seed u
 // playLast is beyondLuck, but where overload is not the only trouble it first searches as if there were none. Only the
 // answer is then played. If that does not stand, it searches again and plays every go on the way.
 func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
-	if !s.strained || s.onlyOverload || l.name == Capacity || l.name == Mixture {
+	if !s.overloadIsAside(l) {
 		return s.beyondLuck(ctx, l)
 	}
 	s.hopeful = true
+	defer func() { s.hopeful = false }()
 	hope, err := s.beyondLuck(ctx, l)
-	s.hopeful = false
 	if hope == nil || err != nil {
 		return nil, err
 	}
 	s.show(1, "playing the overload")
-	t, err := s.try(ctx, hope.change)
-	if t.isGo() && s.dear() && effortOf(t.own) > s.dearPlay {
-		t.roomy, err = s.seedsWithRoom(ctx, t, hope)
-		if t.roomy >= enoughSeeds || err != nil {
-			t.rough = hope.rough
-			return t, err
-		}
-	}
+	t, err := s.playHope(ctx, hope)
 	var others luck
 	if t.isGo() {
-		others, err = s.trySeeds(ctx, t, false)
+		others, err = s.luckOf(ctx, l, t)
 	}
 	if err != nil {
 		return nil, err
+	} else if others.goes() < enoughSeeds && s.broke() {
+		return nil, nil
 	} else if others.goes() < enoughSeeds {
 		return s.beyondLuck(ctx, l)
 	}
@@ -57,29 +54,41 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 	return t, nil
 }
 
-// effortOf is about the events that a rehearsal played, in all its lotteries.
-func effortOf(r report.Report) (events int64) {
-	for _, p := range r.Phases {
-		if p.Played != nil {
-			events = max(events, p.Played.Events*int64(p.Played.Lotteries))
-		}
-	}
-	return events
+// playHope is worth its work whatever is left, since all that went before would be lost without it.
+func (s *search) playHope(ctx context.Context, hope *trial) (*trial, error) {
+	s.hopeful = false
+	s.holdTo(nil)
+	s.left, s.stopAt = s.allowance, math.MaxInt64
+	return s.try(ctx, hope.change)
 }
 
-// seedsWithRoom counts the other seeds whose margins without overload cover what that takes on the run's own.
-func (s *search) seedsWithRoom(ctx context.Context, played, hope *trial) (int, error) {
-	taken := make([]int64, len(played.own.Phases))
-	for i, phase := range played.own.Phases {
-		taken[i] = room(hope.own.Phases[i]) - room(phase)
+// overloadIsAside reports whether a run has some, but that is not what a lever is to mend.
+func (s *search) overloadIsAside(l lever) bool {
+	return s.strained && !s.onlyOverload && l.name != Capacity && l.name != Mixture
+}
+
+// luckOf returns how a go fares with other seeds. If those are too dear to play, and overload is aside, their margins
+// without any must cover what it takes on the run's own. That sets roomy.
+func (s *search) luckOf(ctx context.Context, l lever, t *trial) (luck, error) {
+	if !s.overloadIsAside(l) || s.hopeful || effortOf(t.own) <= s.dearPlay {
+		return s.trySeeds(ctx, t, false)
 	}
-	unlimited := *hope
-	unlimited.plan = sweep.Unlimited(hope.plan)
+	unlimited := *t
+	unlimited.plan = sweep.Unlimited(t.plan)
+	hope, err := s.rehearse(ctx, unlimited.plan, t.manifest, t.own.Seed)
+	if err != nil {
+		return nil, err
+	}
+	taken := make([]int64, len(t.own.Phases))
+	for i, phase := range t.own.Phases {
+		taken[i] = room(hope.Phases[i]) - room(phase)
+	}
 	others, err := s.trySeeds(ctx, &unlimited, true)
 	for i := range others {
 		others[i] = cushioned(others[i], taken)
 	}
-	return others.goes(), err
+	t.roomy = true
+	return others, err
 }
 
 // findStrain sets strained and onlyOverload.

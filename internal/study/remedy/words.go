@@ -23,6 +23,9 @@ func (r *Result) Outcome() string {
 	switch {
 	case r.Decision == report.Go:
 		text = "It needs no remedy."
+	case r.Stopped:
+		text = fmt.Sprintf("The search was stopped after %s, and had found %s.",
+			display.Plural(r.Rehearsals, "rehearsal"), display.Plural(len(r.Options), "option"))
 	case len(r.Options) == 0:
 		text = fmt.Sprintf("Nothing that was tried in %s makes it a go.", display.Plural(r.Rehearsals, "rehearsal"))
 	default:

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -27,13 +28,15 @@ type Scratch struct {
 	Service service.Service
 	// Progress, unless nil, is told how far the search has come, from 0 to 1, and what it is doing.
 	Progress func(fraction float64, doing string)
+	// Threads is about how many the Service computes on. It changes only the wait.
+	Threads int
 
 	rehearsals atomic.Int64
 }
 
 // NewScratch returns an empty sweep that is named after its purpose. It still needs a Service.
 func NewScratch(purpose string) *Scratch {
-	return &Scratch{Name: purpose + "-" + strings.ToLower(rand.Text()[:8])}
+	return &Scratch{Name: purpose + "-" + strings.ToLower(rand.Text()[:8]), Threads: runtime.GOMAXPROCS(0)}
 }
 
 // A Manner says how to rehearse. The zero value is that of an ordinary run, whose records nobody will read.
