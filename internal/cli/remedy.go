@@ -72,12 +72,13 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 			return nil, err
 		}
 		result.Output = dir
-		if err == nil && len(result.Options) == 0 { // That replaces an earlier search's, which would pass for this one's.
+		// Even no options replace those of an earlier search, which would pass for this one's.
+		if err == nil && len(result.Options) == 0 {
 			err = write(result)
 		}
 		return result, err
 	}
-	return study(a, cmd, remedy.Study, name, find, func(result *remedy.Result) error { return a.showRemedy(result, dir) })
+	return study(a, cmd, remedy.Study, name, find, func(r *remedy.Result) error { return a.showRemedy(r, dir) })
 }
 
 func (a *app) showRemedy(result *remedy.Result, dir string) error {

@@ -48,7 +48,8 @@ func (a *app) size(cmd *cobra.Command, name, file string) error {
 	find := func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*remedy.Sizing, error) {
 		return remedy.SizeAndTell(ctx, scratch, run, write)
 	}
-	return study(a, cmd, remedy.SizeStudy, name, find, func(z *remedy.Sizing) error { return a.showSizing(z, name, file) })
+	show := func(result *remedy.Sizing) error { return a.showSizing(result, name, file) }
+	return study(a, cmd, remedy.SizeStudy, name, find, show)
 }
 
 func (a *app) showSizing(result *remedy.Sizing, name, file string) error {

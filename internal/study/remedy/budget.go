@@ -61,6 +61,8 @@ func (s *search) begin(doing string, share float64) {
 // test their answer, and to ask more of it.
 func (s *search) allow(trials int) { s.left, s.stopAt = trials, (s.bill.total()+s.emptyAt)/2 }
 
+func (s *search) halfSpent() bool { return s.bill.total() >= s.emptyAt-s.purse/2 }
+
 func (s *search) broke() bool { return s.bill.total() >= s.emptyAt }
 
 // A bill has the work of each rehearsal that a search has asked for, whoever had it computed first.

@@ -130,14 +130,21 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 	if t.isGo() || !s.strained && !sweep.Strained(t.Report) {
 		return t, nil
 	}
+	ample, err := s.examine(ctx, t.withPlan(s.withAmple(t.plan, t.Report)))
+	return cmp.Or(ample, t), err
+}
+
+// withAmple returns a plan that has what each of some reports needs.
+func (s *search) withAmple(p *plan.Plan, reports ...report.Report) *plan.Plan {
 	floors := map[lane]int64{}
-	for _, l := range lanesOf(t.plan) {
-		if ample := withHeadroom(needed(t.Report, l)); ample > s.lowest(t.plan, l) {
-			floors[l] = ample
+	for _, l := range lanesOf(p) {
+		for _, r := range reports {
+			if ample := withHeadroom(needed(r, l)); ample > max(s.lowest(p, l), floors[l]) {
+				floors[l] = ample
+			}
 		}
 	}
-	ample, err := s.examine(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
-	return cmp.Or(ample, t), err
+	return s.withCapacity(p, floors)
 }
 
 // lacksCapacity reports whether any query is dropped in a phase, or might be.

@@ -29,7 +29,7 @@ func (s *search) afterCheckpoint(ctx context.Context) (ok bool, err error) {
 	}
 	s.plan, s.past = &p, s.past+1
 	s.closest, s.lesson = nil, nil
-	s.latest = nil
+	s.latest, s.hope = nil, nil
 	s.holdTo(nil)
 	s.begin("adding a checkpoint", 0)
 	base, err := s.examine(ctx, change{plan: s.plan})

@@ -83,7 +83,8 @@ func (s *search) pullTogether(ctx context.Context, some []lever, result *Result,
 func (r *Result) setOptions(found []*Option) {
 	r.Options = r.Options[:0]
 	for _, o := range found {
-		if o != nil && !slices.ContainsFunc(r.Options, func(other *Option) bool { return other.trial.key == o.trial.key }) {
+		same := func(other *Option) bool { return other.trial.key == o.trial.key }
+		if o != nil && !slices.ContainsFunc(r.Options, same) {
 			r.Options = append(r.Options, o)
 			o.Folder = fmt.Sprint(len(r.Options))
 		}
@@ -107,7 +108,7 @@ func (s *search) join(f *search) {
 	if s.latest == nil || s.latest.hoped && f.latest != nil && !f.latest.hoped {
 		s.latest = f.latest
 	}
-	s.lesson = cmp.Or(s.lesson, f.lesson)
+	s.lesson, s.hope = cmp.Or(s.lesson, f.lesson), cmp.Or(s.hope, f.hope)
 }
 
 // progress is one search's share of the progress bar, of which it has done a part.

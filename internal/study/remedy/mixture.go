@@ -11,8 +11,16 @@ import (
 //
 // It pulls the levers all the way, one after another, until there is a go: the timing rules kept,
 // ample capacity, every owner mending, and then other dates. Then it takes back the owners and
-// the capacity that are not needed.
+// the capacity that are not needed. If only overload undid some lever's answer, it just adds capacity to that.
 func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
+	if s.hope != nil {
+		t, err := s.withRoomForAllSeeds(ctx, s.hope)
+		if t.isGo() {
+			return s.trimCapacity(ctx, t)
+		} else if err != nil || s.bars != nil {
+			return nil, err
+		}
+	}
 	t, err := s.examine(ctx, from.withPlan(s.keepingRules(from.plan)))
 	if err != nil || t == nil || t.breaksRules() {
 		return nil, err
@@ -41,6 +49,15 @@ func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 		return nil, nil
 	}
 	return s.trim(ctx, t)
+}
+
+// withRoomForAllSeeds gives a go against a root that drops nothing the capacity to drop nothing, with any seed tried.
+func (s *search) withRoomForAllSeeds(ctx context.Context, hope *trial) (*trial, error) {
+	reports, err := s.trySeedsUnlimited(ctx, hope)
+	if err != nil {
+		return nil, err
+	}
+	return s.examine(ctx, hope.withPlan(s.withAmple(hope.plan, append(reports, hope.own)...)))
 }
 
 func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {

@@ -80,6 +80,9 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 	if err != nil {
 		return nil, err
 	}
+	if s.bars != nil && len(best.owners) > manyOwners { // What so many could spare with some seeds, others would need.
+		return best, nil
+	}
 	return s.dropTasks(ctx, best)
 }
 
@@ -116,6 +119,9 @@ func (s *search) dropTasks(ctx context.Context, best *trial) (*trial, error) {
 
 // A coarse search asks for so small a part of the allowed users more than is lacking.
 const coarseness = 20
+
+// manyOwners are too many to leave out one by one.
+const manyOwners = 40
 
 // learn brings the demands into line with a trial. Later rounds ask for more than is lacking, so
 // that the search cannot crawl.
@@ -162,7 +168,7 @@ func (s *search) dropOwners(ctx context.Context, best *trial, demands []*userDem
 			count = 4 * count
 		case count > max(len(owners)/coarseness, 1):
 			count /= 2
-		case len(owners)-needed > min(s.left, 2*coarseness): // Too many to try singly, and the least useful are needed.
+		case len(owners)-needed > min(s.left, manyOwners): // Too many to try singly, and the least useful are needed.
 			s.cutShort = s.cutShort || count > 1
 			return best, nil
 		case count > 1:

@@ -161,7 +161,7 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		if found.goes >= enoughSeeds && (best == nil || found.goes >= best.goes) {
 			best = found
 		}
-		if round == mostRounds || s.dear() && round == mostDearRounds || last || s.broke() && best != nil {
+		if round == mostRounds || s.dear() && round == mostDearRounds || last || best != nil && s.halfSpent() {
 			break
 		}
 		last = s.broke() // With an empty purse, a pull still comes to its most generous go.

@@ -166,7 +166,7 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 		}
 	}
 	t, err := z.try(ctx, c)
-	if t.isGo() && z.forOtherSeeds && otherSeeds*effortOf(t.own) > z.purse {
+	if t.isGo() && z.forOtherSeeds && otherSeeds*workOf(t.own) > z.purse {
 		return unplayed, nil
 	}
 	if t.isGo() {

@@ -57,8 +57,10 @@ type search struct {
 	tallies *memo.Memo[string, map[string]analysis.Tally]
 	// latest is the last go on the run's seeds, if only against a root that drops nothing. It may be nil.
 	latest *trial
+	// hope is a lever's answer that only overload has undone. It may be nil.
+	hope *trial
 	// paid marks the changes that have been counted against an allowance, or screened.
-	paid map[inputs]bool
+	paid  map[inputs]bool
 	ahead *lookAhead
 	// lesson is the margin that the run's own seed would have needed, for a lever's first answer to
 	// be safe from chance.
@@ -195,11 +197,11 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 	if known := s.trials[t.key]; known != nil {
 		return known, nil
 	}
+	if !s.paid[t.key] && s.left == 0 || !by.Keep && s.bill.total() >= s.stopAt {
+		s.cutShort = true
+		return nil, nil
+	}
 	if !s.paid[t.key] {
-		if s.left == 0 || !by.Keep && s.bill.total() >= s.stopAt {
-			s.cutShort = true
-			return nil, nil
-		}
 		s.show(1-float64(s.left)/float64(s.allowance), s.progress.doing)
 		s.paid[t.key] = true
 		s.left--

@@ -45,13 +45,16 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 	}
 	if err != nil {
 		return nil, err
-	} else if others.goes() < enoughSeeds && s.broke() {
-		return nil, nil
-	} else if others.goes() < enoughSeeds {
-		return s.beyondLuck(ctx, l)
 	}
-	t.goes, t.rough = others.goes(), hope.rough
-	return t, nil
+	if others.goes() >= enoughSeeds {
+		t.goes, t.rough = others.goes(), hope.rough
+		return t, nil
+	}
+	s.hope = hope
+	if s.broke() {
+		return nil, nil
+	}
+	return s.beyondLuck(ctx, l)
 }
 
 // playHope is worth its work whatever is left, since all that went before would be lost without it.
@@ -73,9 +76,7 @@ func (s *search) luckOf(ctx context.Context, l lever, t *trial) (luck, error) {
 	if !s.overloadIsAside(l) || s.hopeful || effortOf(t.own) <= s.dearPlay {
 		return s.trySeeds(ctx, t, false)
 	}
-	unlimited := *t
-	unlimited.plan = sweep.Unlimited(t.plan)
-	hope, err := s.rehearse(ctx, unlimited.plan, t.manifest, t.own.Seed)
+	hope, err := s.rehearse(ctx, sweep.Unlimited(t.plan), t.manifest, t.own.Seed)
 	if err != nil {
 		return nil, err
 	}
@@ -83,12 +84,18 @@ func (s *search) luckOf(ctx context.Context, l lever, t *trial) (luck, error) {
 	for i, phase := range t.own.Phases {
 		taken[i] = room(hope.Phases[i]) - room(phase)
 	}
-	others, err := s.trySeeds(ctx, &unlimited, true)
+	others, err := s.trySeedsUnlimited(ctx, t)
 	for i := range others {
 		others[i] = cushioned(others[i], taken)
 	}
 	t.roomy = true
 	return others, err
+}
+
+func (s *search) trySeedsUnlimited(ctx context.Context, t *trial) (luck, error) {
+	unlimited := *t
+	unlimited.plan = sweep.Unlimited(t.plan)
+	return s.trySeeds(ctx, &unlimited, true)
 }
 
 // findStrain sets strained and onlyOverload.
