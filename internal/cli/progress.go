@@ -14,6 +14,7 @@ import (
 type progressBar struct {
 	container *mpb.Progress
 	bar       *mpb.Bar
+	percent   atomic.Int64
 	label     atomic.Value
 }
 
@@ -39,6 +40,7 @@ func (a *app) startBar(label string) *progressBar {
 // set moves the bar to a fraction from 0 to 1.
 func (p *progressBar) set(fraction float64, label string) {
 	p.label.Store(label)
+	p.percent.Store(int64(100 * fraction))
 	if p.bar != nil {
 		p.bar.SetCurrent(int64(fraction * barSteps))
 	}

@@ -60,13 +60,7 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 			guard.Force = true // What is there now is this search's own.
 			return err
 		}
-		query.Found = func(result *remedy.Result, o *remedy.Option) error {
-			err := write(result)
-			if err == nil && !isTerminal(a.stderr) {
-				a.notef("Wrote an option to %s: %s", dir, o.Summary)
-			}
-			return err
-		}
+		query.Found = write
 		result, err := remedy.Find(ctx, scratch, run, query)
 		if result == nil {
 			return nil, err

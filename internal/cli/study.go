@@ -78,7 +78,8 @@ func (a *app) noteProgress(bar *progressBar, scratch *sweep.Scratch) (stop func(
 	var noting sync.WaitGroup
 	noting.Go(func() {
 		for bar.bar == nil && parallel.Sleep(ctx, noteEvery) {
-			a.notef("%s, %s begun", bar.label.Load(), display.Plural(scratch.Rehearsals(), "rehearsal"))
+			begun := display.Plural(scratch.Rehearsals(), "rehearsal")
+			a.notef("%d%% %s, %s begun", bar.percent.Load(), bar.label.Load(), begun)
 		}
 	})
 	return func() {

@@ -53,8 +53,9 @@ func (s *search) dear() bool { return s.allowance == fewestRehearsals }
 // begin gives a search a new purse, and a share of the progress bar.
 func (s *search) begin(doing string, share float64) {
 	s.emptyAt = s.bill.total() + s.purse
-	s.left, s.stopAt, s.cutShort = s.allowance, s.emptyAt, false
-	s.progress = progress{whole: s.progress.whole, doing: doing, share: share}
+	s.left, s.stopAt = s.allowance, s.emptyAt
+	s.cutShort = false
+	s.progress = progress{whole: s.progress.whole, options: s.progress.options, doing: doing, share: share}
 }
 
 // allow lets the next trials be so many, and spend half of what is in the purse. So there is always some left to

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
@@ -62,10 +63,11 @@ func (s *search) pullTogether(ctx context.Context, some []lever, result *Result,
 			defer mu.Unlock()
 			o.Lever, found[i] = l.name, o
 			result.setOptions(found)
+			s.progress.options.Store(int64(len(result.Options)))
 			if query.Found == nil {
 				return nil
 			}
-			return query.Found(result, o)
+			return query.Found(result)
 		})
 	}
 	err := group.Wait()
@@ -117,6 +119,8 @@ type progress struct {
 	share, done float64
 	// whole is how far all have come, in steps. It is nil in a search that only looks ahead.
 	whole *atomic.Int64
+	// options counts those that all have found.
+	options *atomic.Int64
 }
 
 // show moves the bar on to a part of the search's share, and never back.
@@ -125,6 +129,9 @@ func (s *search) show(done float64, doing string) {
 	p := &s.progress
 	if p.whole == nil {
 		return
+	}
+	if found := p.options.Load(); found > 0 {
+		doing += ", " + display.Plural(found, "option") + " found"
 	}
 	more := max(done-p.done, 0)
 	p.done += more

@@ -80,8 +80,8 @@ const (
 type Query struct {
 	// Letters asks for a letter to each owner that an option has mend its resolvers.
 	Letters bool
-	// Found, unless nil, is told of each option as it joins the result. That may renumber the others.
-	Found func(*Result, *Option) error
+	// Found, unless nil, is called whenever an option has joined the result. That may renumber the others.
+	Found func(*Result) error
 }
 
 // Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.

@@ -47,7 +47,7 @@ func TestAStoppedSearchGivesItsBestTryAndCallsNothingUntestedAGo(t *testing.T) {
 	for rehearsals := int64(1); ; rehearsals += 2 {
 		ctx, scratch, run := stoppingAfter(t, rehearsals, fewHours, people)
 		told := 0
-		result, err := Find(ctx, scratch, run, Query{Found: func(*Result, *Option) error { told++; return nil }})
+		result, err := Find(ctx, scratch, run, Query{Found: func(*Result) error { told++; return nil }})
 		if result == nil || result.Stopped != errors.Is(err, context.Canceled) || told != len(result.Options) {
 			t.Fatalf("after %d rehearsals it has told of %d options, and returns %+v, %v", rehearsals, told, result, err)
 		}

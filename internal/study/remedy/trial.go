@@ -86,7 +86,7 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	s.reports, s.paid = memo.New[rehearsal, report.Report](math.MaxInt32), map[inputs]bool{}
 	s.bill, s.tallies = newBill(), memo.New[string, map[string]analysis.Tally](math.MaxInt32)
 	s.ahead = newLookAhead(ctx, scratch.Threads)
-	s.progress.whole = new(atomic.Int64)
+	s.progress.whole, s.progress.options = new(atomic.Int64), new(atomic.Int64)
 	if s.plan.Limits == nil {
 		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
 			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
