@@ -17,9 +17,9 @@ import (
 // An actor is a role, and what it means to send before its horizon.
 type actor struct {
 	role
-	// saved is nil while it is quick to play it from the origin or from a runner. For middle, see runners.
-	saved  *fastforward.Checkpoint
-	middle *fastforward.Runner
+	// These number its own in its part's lists, or are zero: a pointer would have the collector go through every actor.
+	// None is saved while it is quick to play it from the origin or from a runner. For middle, see runners.
+	saved, middle int32
 	// reach is how many entries it next logs beyond those that it must.
 	reach, plays int32
 	// stumbles counts the latest times in a row that a runner could not go on for it.
@@ -39,6 +39,8 @@ type part struct {
 	folded       *folded
 	nobody       runners
 	spareRunners []*fastforward.Runner
+	middles      []*fastforward.Runner
+	checkpoints  []*fastforward.Checkpoint
 	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
 	// which it was played again, and when it needs its next turn. A version is the round that began the log.
 	keys                []draw.Key

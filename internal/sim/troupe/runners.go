@@ -19,7 +19,7 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 	}
 	a, u := &p.actors[place], p.runnersOf(place)
 	if a.hasMiddle && p.isPast(a.middleAt) {
-		u.base = *a.middle
+		u.base = *p.middles[a.middle-1]
 		a.dropMiddle()
 	}
 	if again {
@@ -31,8 +31,8 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 	case p.isPast(finalAt(&u.head)):
 		u.base = u.head
 		a.dropMiddle()
-	case a.middle != nil && !a.hasMiddle:
-		*a.middle = u.head
+	case a.middle != 0 && !a.hasMiddle:
+		*p.middles[a.middle-1] = u.head
 		a.hasMiddle, a.middleAt = true, finalAt(&u.head)
 	}
 	return max(u.head.Next(), p.cue.Frontier), true
@@ -46,8 +46,9 @@ func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
 	from = p.cue.Frontier - u.base.LongestFetch()
 	if u.base.Next() < from {
 		p.player.RunOn(&u.base, from, nil, 0)
-		if a.middle == nil && p.afford(unsafe.Sizeof(*a.middle), 0) {
-			a.middle = takeSpare(&p.spareRunners, len(p.actors)/16)
+		if a.middle == 0 && p.afford(unsafe.Sizeof(fastforward.Runner{}), 0) {
+			p.middles = append(p.middles, takeSpare(&p.spareRunners, len(p.actors)/16))
+			a.middle = int32(len(p.middles))
 		}
 	}
 	a.dropMiddle()

@@ -104,8 +104,8 @@ func (p *part) fetch() {
 		if c.again || settles || p.isPast(finalAt(&u.head)) {
 			p.wanted = append(p.wanted, &u.base)
 		}
-		if settles || a.middle != nil && !a.hasMiddle && !c.again {
-			p.wanted = append(p.wanted, a.middle)
+		if settles || a.middle != 0 && !a.hasMiddle && !c.again {
+			p.wanted = append(p.wanted, p.middles[a.middle-1])
 		}
 	}
 	for _, u := range p.wanted {

@@ -143,13 +143,13 @@ func (p *part) save(a *actor, steps int64) {
 		overdraft = bytesForDear / int64(p.peers)
 	}
 	switch {
-	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes, overdraft):
-		a.saved = new(fastforward.Checkpoint)
-		p.drawn.kept = true
-	case a.saved == nil || steps <= worthSavingAgain:
+	case a.saved == 0 && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes, overdraft):
+		p.checkpoints = append(p.checkpoints, new(fastforward.Checkpoint))
+		a.saved, p.drawn.kept = int32(len(p.checkpoints)), true
+	case a.saved == 0 || steps <= worthSavingAgain:
 		return
 	}
-	p.player.Save(a.saved)
+	p.player.Save(p.checkpoints[a.saved-1])
 }
 
 // takeUp gives the player the latest that is kept of an actor, and returns from when that can tell.
@@ -157,11 +157,12 @@ func (p *part) save(a *actor, steps int64) {
 func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error) {
 	origin := p.Root.Origin
 	switch {
-	case base.Stands() && base.IsWhole() && (a.saved == nil || a.saved.At < base.Next()):
+	case base.Stands() && base.IsWhole() && (a.saved == 0 || p.checkpoints[a.saved-1].At < base.Next()):
 		p.player.RunOn(base, p.cue.Frontier-base.LongestFetch(), nil, 0)
 		return origin, p.player.TakeOver(base, a.key, p.behaviourOf(a))
-	case a.saved != nil:
-		return a.saved.At, p.player.Resume(a.saved)
+	case a.saved != 0:
+		saved := p.checkpoints[a.saved-1]
+		return saved.At, p.player.Resume(saved)
 	case a.silent:
 		drawn, err := p.Roster.Cache(int(a.index))
 		if err != nil {
@@ -174,8 +175,8 @@ func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error
 }
 
 func (p *part) behaviourOf(a *actor) *population.Behaviour {
-	if a.saved != nil {
-		return a.saved.Behaviour()
+	if a.saved != 0 {
+		return p.checkpoints[a.saved-1].Behaviour()
 	}
 	if p.drawn.Resolver == nil || p.drawn.index != a.index {
 		if p.drawn.Resolver == nil || p.drawn.kept {

@@ -39,14 +39,14 @@ initial: {publish: [A], sign: [A]}`)))
 func TestOnlyADearActorIsSavedWithoutRoom(t *testing.T) {
 	own, a := part{Troupe: new(Troupe), peers: 1}, actor{plays: 1}
 	own.save(&a, 100)
-	if a.saved != nil {
+	if a.saved != 0 {
 		t.Error("one that is quickly played again has taken room that there is not")
 	}
 	saved := 0
 	for ; saved < 1<<16; saved++ {
 		a = actor{plays: 1}
 		own.save(&a, 10_000)
-		if a.saved == nil {
+		if a.saved == 0 {
 			break
 		}
 	}
