@@ -34,7 +34,10 @@ type folded struct {
 }
 
 // A label has the place of a cell's pattern, and how many runners it holds. The base comes first.
-type label struct{ pattern, runners uint8 }
+type label struct {
+	pattern, runners uint8
+	overflowed       bool
+}
 
 func newFolded(actors int, bytesEach int64) *folded {
 	size := int(bytesEach / 4)
@@ -58,6 +61,7 @@ func (f *folded) put(place int32, u *runners) {
 		}
 		used := wordsOf(next).without(wordsOf(like), &room)
 		if used > len(cell) {
+			l.overflowed = true
 			return
 		}
 		cell, like = cell[copy(cell, room[:used]):], next
@@ -108,5 +112,5 @@ func (p *part) unfoldAndTurn(place int32, again bool) error {
 	}
 	p.folded.get(place, &p.runners[0])
 	defer p.folded.put(place, &p.runners[0])
-	return p.turn(place, again)
+	return p.turn(place, again || p.folded.labels[place].overflowed) // A base is the next best to a head.
 }
