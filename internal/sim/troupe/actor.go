@@ -124,13 +124,10 @@ func (p *part) nearest() int32 {
 	return int32(p.each)
 }
 
-// runnerBytes returns what runners take for each actor: whole, folded, or nothing if there is no room for all.
+// runnerBytes returns how much of each actor's room its runners take: nothing, if there is too little to fold them.
 func (t *Troupe) runnerBytes() int64 {
-	switch room := t.Room / int64(t.count+1); {
-	case room >= wholeRunners:
-		return wholeRunners
-	case room >= leastFolded:
-		return min(room, mostFolded)
+	if room := t.Room / int64(t.count+1); room >= leastFolded {
+		return min(room, wholeRunners)
 	}
 	return 0
 }

@@ -39,8 +39,9 @@ type label struct {
 	overflowed       bool
 }
 
-func newFolded(actors int, bytesEach int64) *folded {
-	size := int(bytesEach / 4)
+// newFolded takes about half of each actor's room, since its lines and tickets outgrow their ration in a storm.
+func newFolded(actors int, room int64) *folded {
+	size := int(min(max(room*9/16, leastFolded), mostFolded) / 4)
 	return &folded{cells: memory.Fresh[uint32](actors * size), size: size, labels: memory.Fresh[label](actors)}
 }
 
