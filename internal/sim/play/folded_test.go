@@ -17,7 +17,7 @@ func TestFoldedRunnersEqualThePlainScheduler(t *testing.T) {
 	for seed := *firstCase; seed < *firstCase+*cases/3; seed++ {
 		p, people := storm.Any(seed).Load(t)
 		stage := stageOf(p, people, seed)
-		stage.Threads, stage.Room = 2, int64(stage.Roster.Len())*int64(100+seed%4*40)
+		stage.Threads, stage.Room = 2, int64(stage.Roster.Len())*int64(130+seed%4*80)
 		compare(t, stage, seed)
 	}
 }

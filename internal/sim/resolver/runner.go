@@ -80,6 +80,15 @@ func (u *Runner) Next() int64 {
 // IsMidway reports whether it has stopped within a second. Only its track knew what it has told of that.
 func (u *Runner) IsMidway() bool { return int32(u.Until) <= u.Last }
 
+// Tidy clears what is left of fetches that are over, so that it differs less from others.
+func (u *Runner) Tidy() {
+	for kind := range u.fetches {
+		if f := &u.fetches[kind]; f.stage == Idle {
+			*f, u.waits[kind] = running{due: f.due}, load.Wait{}
+		}
+	}
+}
+
 // Home returns the root site that it asks first.
 func (u *Runner) Home() uint8 { return u.route.Home }
 

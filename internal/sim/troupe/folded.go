@@ -13,7 +13,7 @@ import (
 // pattern, and a head those in which it differs from its base. One that does not fit its actor's cell is forgotten.
 
 // A cell of fewer bytes than leastFolded would hold too few, and hardly any needs more than mostFolded.
-const leastFolded, mostFolded = 96, 224
+const leastFolded, mostFolded = 128, 224
 
 // words is a Runner, which holds no pointer.
 type words [unsafe.Sizeof(fastforward.Runner{}) / 4]uint32
@@ -49,6 +49,8 @@ func (f *folded) cell(place int32) []uint32 { return f.cells[int(place)*f.size:]
 
 // put keeps what it can of an actor's.
 func (f *folded) put(place int32, u *runners) {
+	u.base.Tidy()
+	u.head.Tidy()
 	l, cell := &f.labels[place], f.cell(place)
 	*l = label{pattern: uint8(u.base.Node)}
 	like := &f.patterns[l.pattern]
