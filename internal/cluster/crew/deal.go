@@ -14,7 +14,7 @@ const mostTakers = 4
 
 // heldWeight is for the positions that they have already. Everybody waits for the new troupes, so it matters more that
 // those are small than that all is even.
-const heldWeight = 0.2
+const heldWeight = 0.1
 
 // held counts each worker's positions.
 func (c *Company) held() map[*hand]int {
@@ -39,14 +39,13 @@ func (c *Company) fill() error {
 	for _, r := range vacant {
 		positions += r.Len()
 	}
-	weight := 1.0
-	if c.evening || positions == c.model.Shards.Len() {
+	if positions == c.model.Shards.Len() {
 		// In this order a worker mostly gets the same resolvers again, and may have some of their work in its caches.
 		slices.SortFunc(hands, func(a, b *hand) int { return cmp.Compare(a.Instance, b.Instance) })
 	} else {
-		hands, weight = c.takers(hands, held, positions), heldWeight
+		hands = c.takers(hands, held, positions)
 	}
-	for i, count := range deal(hands, held, weight, positions) {
+	for i, count := range deal(hands, held, positions) {
 		for count > 0 {
 			s := &seat{Seat: c.model, hand: hands[i]}
 			s.ID, s.Shards = rand.Uint64(), vacant[0]
@@ -59,7 +58,7 @@ func (c *Company) fill() error {
 			}
 		}
 	}
-	c.vacant, c.evening = nil, false
+	c.vacant = nil
 	return nil
 }
 
@@ -79,11 +78,10 @@ func (c *Company) takers(hands []*hand, held map[*hand]int, positions int) []*ha
 }
 
 // deal returns how many of some positions each worker should take, so that the last of them has finished soonest.
-// Those that it holds already count with a weight.
-func deal(hands []*hand, held map[*hand]int, weight float64, positions int) []int {
+func deal(hands []*hand, held map[*hand]int, positions int) []int {
 	counts, finish := make([]int, len(hands)), make([]float64, len(hands))
 	for i, h := range hands {
-		finish[i] = (weight*float64(held[h]) + 1) / h.power()
+		finish[i] = (heldWeight*float64(held[h]) + 1) / h.power()
 	}
 	for range positions {
 		i := slices.Index(finish, slices.Min(finish))
@@ -101,7 +99,7 @@ func (c *Company) loads() (worst, best float64) {
 	if c.bestAt != changes {
 		c.best, c.bestAt = 0, changes
 		if hands, err := c.usable(); err == nil {
-			for i, count := range deal(hands, nil, 0, c.model.Shards.Len()) {
+			for i, count := range deal(hands, nil, c.model.Shards.Len()) {
 				c.best = max(c.best, float64(count)/hands[i].power())
 			}
 		}
@@ -112,21 +110,15 @@ func (c *Company) loads() (worst, best float64) {
 	return worst, c.best
 }
 
-// even takes troupes from the busiest workers, if that has become worth its cost or nothing has been played yet.
+// even has all dealt anew, if that has become worth its cost or nothing has been played yet. The others would only wait
+// for an idle worker to catch up with its part, and this way their troupes are joined again.
 func (c *Company) even(unplayed bool) (evened bool) {
 	worst, best := c.loads()
 	if best == 0 || worst < uneven*best || !unplayed && c.forgone < c.cost(best, best) {
 		return false
 	}
 	c.log.Info("casting troupes again, on more workers", "troupes", len(c.seats))
-	kept := map[*hand]int{}
-	c.vacate(func(s *seat) bool {
-		if float64(kept[s.hand]+s.Shards.Len()) > best*s.hand.power() {
-			return true
-		}
-		kept[s.hand] += s.Shards.Len()
-		return false
-	})
-	c.forgone, c.evening = 0, true
+	c.vacate(func(*seat) bool { return true })
+	c.forgone = 0
 	return true
 }

@@ -32,9 +32,8 @@ type timing struct {
 	// best is as in loads, when the crew had had bestAt changes.
 	best   float64
 	bestAt int
-	// forgone is the time that even loads would lately have saved. evening is set while troupes move for that.
+	// forgone is the time that even loads would lately have saved.
 	forgone time.Duration
-	evening bool
 	// waited is how much longer the latest exchanges took than the conductor would have alone.
 	waited time.Duration
 	// ended is when the last exchange did, and dawdled the time between exchanges since the conductor was found slow.
@@ -60,8 +59,8 @@ type heat struct {
 	paces    []float64
 	slowest  string
 	mostLoad float64
-	// casting is set if a troupe is new, and mixed if some begin afresh that are not.
-	casting, mixed bool
+	// casting is set if a troupe is new, and mending if the cue begins afresh though some are not.
+	casting, mending bool
 }
 
 type runner struct {
@@ -73,13 +72,13 @@ type runner struct {
 func newHeat(seats []*seat, afresh bool) heat {
 	h := heat{began: time.Now(), runners: map[*hand]*runner{}}
 	for _, s := range seats {
+		h.mending = h.mending || afresh && s.cast
 		if s.answer != nil {
 			continue
 		}
 		r, load := cmp.Or(h.runners[s.hand], new(runner)), float64(s.Shards.Len())/s.hand.power()
 		if afresh && s.cast {
 			load *= afreshPart
-			h.mixed = true
 		}
 		r.load, r.awaited = r.load+load, r.awaited+1
 		h.runners[s.hand] = r
@@ -114,10 +113,11 @@ func (h *heat) usual() time.Duration { return seconds(h.pace() * h.mostLoad) }
 
 // due returns when a worker becomes later than the others would be if they had its troupes too, with some to spare.
 func (c *Company) due(x *exchange) time.Duration {
-	const spare, jitter = 1.2, 5 * time.Millisecond
+	const spare, cold = 1.2, 2
+	const jitter = 5 * time.Millisecond
 	workers, usual := float64(len(x.runners)), x.usual()
-	if x.mixed { // The others' pace then says little of a new troupe's.
-		usual = max(usual, seconds(c.catchUp*x.mostLoad))
+	if x.mending { // The others' pace then says little, and a worker that is new to the job has it all to learn.
+		usual = max(usual, seconds(cold*c.catchUp*x.mostLoad))
 	}
 	return time.Duration(float64(usual)*spare*workers/max(workers-1, 1)) + jitter
 }
@@ -134,7 +134,7 @@ func (c *Company) hurry(x *exchange) {
 	if pace == 0 {
 		return
 	}
-	if x.casting && !x.mixed {
+	if x.casting && !x.mending {
 		c.catchUp = pace
 	}
 	due, held := c.due(x), c.held()
@@ -158,7 +158,7 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	for h, r := range x.runners {
 		h.lag = max(h.lag+r.took-due, 0)
 	}
-	if x.casting && !x.mixed {
+	if x.casting && !x.mending {
 		c.catchUp = cmp.Or(pace, c.catchUp)
 	}
 	if x.cue.Afresh {
