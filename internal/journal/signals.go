@@ -36,6 +36,8 @@ type SavedLog struct {
 	// Covers is set if the blob only sums up so many other logs, which are all up to that day: it has those of their
 	// signals by which a resolver still lacks a key.
 	Covers int `json:"covers,omitempty"`
+	// AnyForecast is set if it has each source's last signals that lack any key at all, whatever was forecast.
+	AnyForecast bool `json:"any_forecast,omitempty"`
 }
 
 // Logs lists all that the run has saved, in order.

@@ -11,9 +11,10 @@ import (
 // isTelling reports whether a source matters even if its resolver is neither large nor awaited: it is of the days whose
 // contradictions are listed, or some signal is without a key that is compared. No other signal can make a lack.
 func (c *comparing) isTelling(sent []signals.Signal) bool {
-	lacks := func(s signals.Signal) bool { return (c.known|c.unnamed)&^c.sets[s.Set] != 0 }
-	return slices.ContainsFunc(sent, lacks) || c.listsContradictions && c.given.hasAny(sent)
+	return slices.ContainsFunc(sent, c.lacksAny) || c.listsContradictions && c.given.hasAny(sent)
 }
+
+func (c *comparing) lacksAny(s signals.Signal) bool { return (c.known|c.unnamed)&^c.sets[s.Set] != 0 }
 
 // check sets some sources' signals beside the forecast of the resolver that has their name, and of those behind that.
 func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {

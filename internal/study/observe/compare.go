@@ -167,7 +167,8 @@ func (c *comparing) compare(
 		Run: c.run.Name, Keys: c.timeline.Names(c.known), Contradictions: []Contradiction{}, Caveat: Caveat, save: save,
 	}
 	result.Days, result.Sources = c.countSources()
-	result.save.summaries = c.summaries(tallies)
+	result.save.anyForecast = save.anyForecast && c.unnamed == 0 // A later name may show another lack.
+	result.save.summaries = c.summaries(tallies, result.save.anyForecast)
 	firsts := []int{0}
 	for i, t := range tallies {
 		firsts = append(firsts, firsts[i]+t.rows)

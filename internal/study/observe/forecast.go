@@ -101,7 +101,7 @@ func (c *comparing) forecastFor(
 	ctx context.Context, given Signals, shares []engine.Shares,
 ) (*holdings.Forecast, error) {
 	window, borrowed := c.window(dayRange{c.first, c.last()}), new(holdings.Forecast)
-	if whole := c.run.Whole; given.SaveIn != nil && whole.Actual && whole.Approval != "" && whole.Signals != nil {
+	if given.SaveIn != nil && c.isAtGate() && c.run.Whole.Signals != nil {
 		sheets, _ := given.SaveIn.Holdings(ctx, service.HoldingsRequest{ // An earlier release has none to lend.
 			Run: c.run.Name, Key: wantedFor(c.run, window).key(), From: max(window.From, 0), To: window.To,
 		})

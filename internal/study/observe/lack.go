@@ -86,8 +86,12 @@ func (c *comparing) carry(t *tally, found addressDay) {
 	}
 }
 
-func (c *comparing) summaries(tallies []*tally) (lists []signals.List) {
+func (c *comparing) summaries(tallies []*tally, anyForecast bool) (lists []signals.List) {
 	for _, day := range c.summed {
+		if anyForecast && day < c.given.first {
+			lists = append(lists, c.log.Excerpt(day, c.lastLacking(day)))
+			continue
+		}
 		sentOn := map[int]signals.Day{}
 		for _, t := range tallies {
 			for _, carried := range t.carried {
@@ -99,6 +103,23 @@ func (c *comparing) summaries(tallies []*tally) (lists []signals.List) {
 		lists = append(lists, c.log.Excerpt(day, sentOn))
 	}
 	return lists
+}
+
+// lastLacking returns the last day, up to one, of each source that lacked any key on it.
+func (c *comparing) lastLacking(by signals.Day) map[int]signals.Day {
+	sentOn := map[int]signals.Day{}
+	for source := range c.log.Sources {
+		last := signals.Day(-1)
+		for _, signal := range slices.Backward(c.log.Of(source)) {
+			if signal.Day <= by && signal.Day >= last {
+				last = signal.Day
+				if c.lacksAny(signal) {
+					sentOn[source] = last
+				}
+			}
+		}
+	}
+	return sentOn
 }
 
 // isWholeBy reports whether a log is no summary, and of some day or an earlier one.

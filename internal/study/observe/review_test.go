@@ -509,3 +509,18 @@ func TestDailyNewsTakesOneRoundAndReadsEachLogOnce(t *testing.T) {
 		t.Errorf("it took %d rounds, and %d of the 3 later logs borrowed the forecast", rounds, lent)
 	}
 }
+
+func TestASummaryForAnyForecastSparesOldLogsAndKeepsTheirLacks(t *testing.T) {
+	r := newNamed(t, "")
+	r.save(june(1, "new 1"))
+	for date := 2; date < 18; date++ {
+		updating(fmt.Sprintf("id\nhost%d\n", date))(r)
+		r.save(june(date, fmt.Sprint("guest", date, " 1,2")))
+	}
+	updating("id,users\nnew,50000\n")(r)
+	reader := &blobCounter{Service: r.Cluster}
+	found := r.compareIn(reader, june(18))
+	if !found.Signals.Lags() || reader.asked.Load() > 6 {
+		t.Errorf("after reading %d logs, %s", reader.asked.Load(), found.Signals)
+	}
+}

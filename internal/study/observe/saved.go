@@ -29,6 +29,8 @@ type toSave struct {
 	retags, rivalTag bool
 	// fresh holds the signals of the given days that the run lacks, and summaries the lacks that are carried on.
 	fresh, summaries []signals.List
+	// anyForecast is set if the last of the summaries, which is of the day before the given ones, is for any forecast.
+	anyForecast bool
 }
 
 // joinSaved adds to the log what the run has saved of the given days, the lacks that are carried into them, and the
@@ -53,6 +55,11 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	}
 	c.compareWholeLog()
 	c.summed = []signals.Day{c.last()}
+	// A summary for any forecast is far larger, so it is saved only once it spares the next comparison many logs.
+	const manyLogs = 12
+	isPartial := func(log journal.SavedLog) bool { return log.Covers > 0 && !log.AnyForecast }
+	save.anyForecast = c.isAtGate() && countWhole(logs, c.given.first-1) >= manyLogs &&
+		!slices.ContainsFunc(logs, isPartial)
 	// If each log adds to the last day of the one before, only this summary stays of use.
 	if slices.ContainsFunc(logs, func(log journal.SavedLog) bool { return isWholeBy(log, c.given.first-1) }) {
 		c.summed = append(c.summed, c.given.first-1)
@@ -60,13 +67,16 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	return save, nil
 }
 
-// usable returns a run's logs. A summary knows only the lacks against the forecast of its time, so before an
-// irreversible step, those of other inputs are left out.
+func (c *comparing) isAtGate() bool { return c.run.Whole.Actual && c.run.Whole.Approval != "" }
+
+// usable returns a run's logs. Most summaries know only the lacks against the forecast of their time, so before an
+// irreversible step, those of other inputs are left out. One for any forecast needs only the same keys and names.
 func (c *comparing) usable(history journal.History) (logs []journal.SavedLog) {
-	atGate := c.run.Whole.Actual && c.run.Whole.Approval != ""
 	for _, entry := range history.Entries {
+		sameKeys := entry.Plan == c.run.Plan && entry.Seq > c.run.Whole.Retagged && !c.retags
 		for _, log := range entry.Logs {
-			if log.Covers == 0 || !atGate || entry.Inputs == c.run.Inputs {
+			log.AnyForecast = log.AnyForecast && sameKeys
+			if log.Covers == 0 || !c.isAtGate() || entry.Inputs == c.run.Inputs || log.AnyForecast {
 				logs = append(logs, log)
 			}
 		}
@@ -144,6 +154,7 @@ func (c *Comparison) Save(ctx context.Context, svc service.Service, note string)
 		log := journal.SavedLog{Day: list.Day.Time(), Hash: journal.Hash(list.Data)}
 		if i >= len(c.save.fresh) {
 			log.Covers = countWhole(append(c.save.history.Logs(), request.Logs...), list.Day)
+			log.AnyForecast = c.save.anyForecast && list.Day < signals.DayOf(c.save.from)
 		}
 		request.Logs = append(request.Logs, log)
 	}
