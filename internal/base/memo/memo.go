@@ -15,6 +15,7 @@ type Memo[K comparable, V any] struct {
 	places *Pool
 	// bytes is nil unless the values also draw from Shared.
 	bytes func(V) int
+	dear  bool
 
 	mu      sync.Mutex
 	entries map[K]*entry[V]
@@ -38,6 +39,14 @@ func New[K comparable, V any](size int) *Memo[K, V] {
 func NewShared[K comparable, V any](size int, bytes func(V) int) *Memo[K, V] {
 	m := New[K, V](size)
 	m.bytes = bytes
+	return m
+}
+
+// NewDear is NewShared for a few large values that are seldom used and dear to make. They draw from Spare if that has
+// room for them, since all else that is used between two times would push them out of Shared.
+func NewDear[K comparable, V any](size int, bytes func(V) int) *Memo[K, V] {
+	m := NewShared[K](size, bytes)
+	m.dear = true
 	return m
 }
 
@@ -76,7 +85,11 @@ func (m *Memo[K, V]) Await(ctx context.Context, key K, load func() (V, error)) (
 	evict := func() { m.remove(key, e) }
 	claims := []*Claim{m.places.Claim(1, evict)}
 	if m.bytes != nil {
-		claims = append(claims, Shared.Claim(int64(entryBytes+m.bytes(value)), evict))
+		pool, weight := Shared, int64(entryBytes+m.bytes(value))
+		if _, spare := Spare.Load(); m.dear && 2*weight <= spare {
+			pool = Spare
+		}
+		claims = append(claims, pool.Claim(weight, evict))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -58,3 +58,26 @@ func TestNothingIsLeftOfValuesThatFailedOrWereForgotten(t *testing.T) {
 		t.Errorf("%d values take %d places of 4", len(m.entries), used)
 	}
 }
+
+func TestADearValueOutlastsOthersButNotAShortage(t *testing.T) {
+	Spare.Resize(1 << 20)
+	defer Spare.Resize(0)
+	dear, loads := NewDear[int](1, func(int) int { return 1000 }), 0
+	use := func() {
+		_, _ = dear.Get(1, func() (int, error) {
+			loads++
+			return 1, nil
+		})
+	}
+	use()
+	for range 3 {
+		Shared.Claim(MostShared, func() {})
+	}
+	use()
+	kept := loads == 1
+	Shared.Empty()
+	use()
+	if !kept || loads != 2 {
+		t.Errorf("it was loaded %d times, and kept beside the others: %v", loads, kept)
+	}
+}

@@ -10,7 +10,10 @@ const MostShared = 256 << 20
 
 // Shared is the pool, in bytes, from which all the caches of a process draw.
 // Package memory sizes it, and empties it before it interrupts any work.
-var Shared = NewPool(MostShared)
+var Shared = &Pool{capacity: MostShared, overflow: Spare}
+
+// Spare is the room for caches that a process has beyond MostShared. It is emptied with Shared.
+var Spare = NewPool(0)
 
 // A Pool is room that caches share. When it is full, what was used longest ago
 // gives way, whichever cache holds it. It is safe for concurrent use.
@@ -18,6 +21,7 @@ type Pool struct {
 	mu             sync.Mutex
 	capacity, used int64
 	claims         list.List // of *Claim, the latest first
+	overflow       *Pool
 }
 
 // A Claim is the room that one value takes.
@@ -53,7 +57,12 @@ func (p *Pool) Resize(capacity int64) {
 }
 
 // Empty evicts every value.
-func (p *Pool) Empty() { p.shrink(0) }
+func (p *Pool) Empty() {
+	p.shrink(0)
+	if p.overflow != nil {
+		p.overflow.Empty()
+	}
+}
 
 // Load returns how much is claimed, and the capacity.
 func (p *Pool) Load() (used, capacity int64) {

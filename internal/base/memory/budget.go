@@ -27,6 +27,7 @@ func Budget() int64 {
 		debug.SetMemoryLimit(budget)
 	}
 	memo.Shared.Resize(min(budget/4, memo.MostShared))
+	memo.Spare.Resize(max(budget/4-memo.MostShared, 0))
 	return budget
 }
 

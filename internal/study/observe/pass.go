@@ -104,7 +104,7 @@ func (p *pass) send(row *holdings.Row) {
 	}
 	if passed := &r.passed[int(own.kind)%len(r.passed)]; *passed != own.kind {
 		*passed = own.kind
-		passOn(r.relays, own.passedOn)
+		p.passOn(r.relays, own.passedOn)
 	}
 }
 

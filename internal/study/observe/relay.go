@@ -32,8 +32,41 @@ type relay struct {
 
 	// mutex guards heard while the sheets are read.
 	mutex sync.Mutex
-	// heard has the distinct stretches of those behind it.
-	heard map[stretch]bool
+	// heard has each distinct thing that those behind it signal.
+	heard []hearing
+}
+
+// A hearing is a stretch without its days, and all the days of those like it.
+type hearing struct {
+	stretch
+	on []bool
+}
+
+func (r *relay) hear(s stretch, days int) {
+	from, to := s.from, s.to
+	s.from, s.to = 0, 0
+	i := slices.IndexFunc(r.heard, func(h hearing) bool { return h.stretch == s })
+	if i < 0 {
+		i, r.heard = len(r.heard), append(r.heard, hearing{s, make([]bool, days)})
+	}
+	for day := from; day < to; day++ {
+		r.heard[i].on[day] = true
+	}
+}
+
+func (r *relay) heardStretches() (stretches []stretch) {
+	for _, h := range r.heard {
+		for day, heard := range h.on {
+			if heard && (day == 0 || !h.on[day-1]) {
+				h.from = day
+				stretches = append(stretches, h.stretch)
+			}
+			if heard {
+				stretches[len(stretches)-1].to = day + 1
+			}
+		}
+	}
+	return stretches
 }
 
 // findRelays makes one for each resolver that may be somebody's upstream.
@@ -41,7 +74,7 @@ func (c *comparing) findRelays(forecast *holdings.Forecast) error {
 	c.relays = map[string]*relay{}
 	add := func(id string) {
 		if c.relays[id] == nil {
-			c.relays[id] = &relay{number: len(c.relays), heard: map[stretch]bool{}}
+			c.relays[id] = &relay{number: len(c.relays)}
 		}
 	}
 	roster := c.run.Job.Roster()
@@ -78,13 +111,13 @@ func numbersOf(relays []*relay) (numbers []int) {
 }
 
 // passOn tells a resolver's upstreams what it sends them.
-func passOn(upstreams []*relay, stretches []stretch) {
+func (c *comparing) passOn(upstreams []*relay, stretches []stretch) {
 	for i := 0; i < len(upstreams) && len(stretches) > 0; i++ {
 		r := upstreams[i]
 		r.mutex.Lock()
 		for _, s := range stretches {
 			s.unsure = s.unsure || len(upstreams) > 1
-			r.heard[s] = true
+			r.hear(s, c.days)
 		}
 		r.mutex.Unlock()
 	}
@@ -108,10 +141,10 @@ func (c *comparing) settleRelays(routes *records.Routes) *tally {
 	deepestFirst := func(a, b *relay) int { return b.findDepth() - a.findDepth() }
 	for _, r := range slices.SortedFunc(maps.Values(c.relays), deepestFirst) {
 		r.served = served[r.number].Of(r.Users, c.run.MostUsers[r.ID])
-		heard := slices.Collect(maps.Keys(r.heard))
+		heard := r.heardStretches()
 		all := c.stretches(slices.Clone(heard), r.life, len(r.upstreams) > 0)
 		if len(r.upstreams) > 0 {
-			passOn(r.upstreams, all)
+			c.passOn(r.upstreams, all)
 		} else {
 			c.count(t, c.merge(all), 1)
 		}

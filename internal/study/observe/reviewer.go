@@ -48,8 +48,8 @@ func NewReviewer(node Coordinator) *Reviewer {
 	return &Reviewer{
 		node: node, turn: make(chan struct{}, 1),
 		answers:   memo.NewShared[string](answers, memo.AsJSON[Answer]),
-		forecasts: memo.NewShared[string](runs, func(k keptForecast) int { return k.Bytes() }),
-		logs:      memo.NewShared[string](runs, func(k keptLog) int { return k.Bytes() }),
+		forecasts: memo.NewDear[string](runs, func(k keptForecast) int { return k.Bytes() }),
+		logs:      memo.NewDear[string](runs, func(k keptLog) int { return k.Bytes() }),
 	}
 }
 
