@@ -23,11 +23,13 @@ type history struct {
 	renewal  resolver.Renewal
 	silences resolver.Silences
 	// kept holds what it keeps in each phase, if the Scene has played it.
-	kept []resolver.Kept
+	kept keeper
 }
 
+type keeper []resolver.Kept
+
 // Keeps implements resolver.Keeper.
-func (h *history) Keeps(phase int) resolver.Kept { return h.kept[phase] }
+func (k *keeper) Keeps(phase int) resolver.Kept { return (*k)[phase] }
 
 // Lapses implements resolver.Upstream.
 func (h *history) Lapses() *resolver.Lapses { return &h.lapses }

@@ -99,7 +99,7 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 				return nil, err
 			}
 			once.history = p.history
-			once.history.kept = make([]resolver.Kept, len(p.Account.Records))
+			once.history.kept = make(keeper, len(p.Account.Records))
 			for phase := range once.history.kept {
 				once.history.kept[phase] = p.Account.Keeps(phase)
 			}
@@ -109,8 +109,14 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 	return once.history, nil
 }
 
-// keeperOf returns the history of a cache that the Scene plays.
-func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) { return p.historyOf(met) }
+// keeperOf returns that of a cache which the Scene plays.
+func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) {
+	h, err := p.historyOf(met)
+	if err != nil {
+		return nil, err
+	}
+	return &h.kept, nil
+}
 
 // cachePlayers holds spare ones. A player is larger than most histories, and its garbage would crowd a small budget.
 var cachePlayers = sync.Pool{New: func() any { return &Player{Account: new(resolver.Account)} }}
