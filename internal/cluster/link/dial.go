@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -14,25 +13,8 @@ const (
 	firstDialTimeout = 500 * time.Millisecond
 	lastDialTimeout  = 8 * time.Second
 	firstRedialPause = 10 * time.Millisecond
-	shortRedialPause = 320 * time.Millisecond
-	lastRedialPause  = 8 * time.Second
+	lastRedialPause  = 320 * time.Millisecond
 )
-
-// An Outage paces the tries of one of many nodes at something that is down. The pause doubles up to shortRedialPause,
-// and is later about an eighth of the outage so far. So a long one costs few tries, and ends only a little later.
-type Outage struct {
-	began time.Time
-	pause time.Duration
-}
-
-// Pause follows a failure, and returns the time until the next try.
-func (o *Outage) Pause() time.Duration {
-	if o.began.IsZero() {
-		o.began = time.Now()
-	}
-	o.pause = min(max(2*o.pause, firstRedialPause), max(shortRedialPause, time.Since(o.began)/8), lastRedialPause)
-	return o.pause - rand.N(o.pause/4) // The nodes must not stay in step.
-}
 
 // Open connects to one address.
 func (dial Dialer) Open(ctx context.Context, address string, timeout time.Duration) (*Link, error) {
@@ -48,7 +30,7 @@ func (dial Dialer) Open(ctx context.Context, address string, timeout time.Durati
 // Reach tries the addresses in turn, beginning with number first, until one
 // answers or ctx ends. It calls failed, once, if none answers for some seconds.
 func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, failed func(error)) (*Link, int, error) {
-	timeout, outage := firstDialTimeout, Outage{}
+	timeout, pause := firstDialTimeout, firstRedialPause
 	complainAt := time.Now().Add(lastDialTimeout)
 	for {
 		for i := range addresses {
@@ -65,8 +47,9 @@ func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, fai
 				failed = nil
 			}
 		}
-		if !parallel.Sleep(ctx, outage.Pause()) {
+		if !parallel.Sleep(ctx, pause) {
 			return nil, 0, ctx.Err()
 		}
+		pause = min(2*pause, lastRedialPause)
 	}
 }

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"io"
+	"net/http"
 	"slices"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -71,6 +73,21 @@ func dialCoordinator(list *revocationList, path string) link.Dialer {
 		}
 		return stream, err
 	}
+}
+
+// admit keeps a worker waiting while there is no quorum. One that was turned away would dial again at once, whereas
+// one whose dial times out waits longer each time. And it is let in the moment that the quorum is back.
+func (c coordinatorPart) admit(r *http.Request) error {
+	err := c.revocationList.admit(r)
+	if err == nil || r.URL.Path != workerPath {
+		return err
+	}
+	for parallel.Sleep(r.Context(), leastGap/2) {
+		if c.fresh() {
+			return nil
+		}
+	}
+	return err
 }
 
 func acceptLink(serve func(context.Context, *link.Link)) wire.Handler {

@@ -64,6 +64,9 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 			return nil, h.failure()
 		case <-again.C:
 			h.askAll(ctx)
+			if j.id.Role == pki.Worker { // There may be a thousand.
+				again.Reset(time.Since(began))
+			}
 			continue
 		case <-shortcut.C:
 			if h.takeShortcut(ctx) {

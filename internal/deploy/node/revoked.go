@@ -159,7 +159,14 @@ func (l *revocationList) follow(ctx context.Context, gap func() time.Duration) {
 	}
 }
 
-func (l *revocationList) keepFresh(ctx context.Context) { l.follow(ctx, l.gap) }
+func (l *revocationList) keepFresh(ctx context.Context) {
+	l.follow(ctx, func() time.Duration {
+		if !l.fresh() {
+			return leastGap
+		}
+		return l.gap()
+	})
+}
 
 // awaitOwnRevocation stops a node that has become useless, so that its next start can pick up a new key.
 func (l *revocationList) awaitOwnRevocation(ctx context.Context, renew func() bool) error {

@@ -19,6 +19,9 @@ import (
 // and when a replica has news.
 const workerRereadAfter = 30 * time.Second
 
+// mostNewsPause bounds the wait before the next replica is asked for news. It doubles while all of them fail.
+const mostNewsPause = 8 * time.Second
+
 type workerPart struct {
 	*worker.Worker
 	directory *config.Directory
@@ -59,20 +62,22 @@ func (w workerPart) followNews(ctx context.Context) {
 	client := wire.NewClient(w.revoked.id, pki.Replica)
 	defer client.Close()
 	known := len(w.revoked.id.Revoked.Keys())
-	var failing link.Outage
-	for turn := rand.Uint(); ctx.Err() == nil; {
+	for turn, pause := rand.Uint(), rereadAfter; ctx.Err() == nil; {
 		replicas := w.directory.Voters()
 		count, err := api.AwaitRevocationNews(ctx, client, replicas[turn%uint(len(replicas))], known)
 		if err == nil && count != known {
 			err = w.revoked.awaitRead(ctx, time.Now())
 		}
 		if err == nil {
-			known, failing = count, link.Outage{}
+			known, pause = count, rereadAfter
 			continue
 		}
 		turn++
 		client.Close()
-		parallel.Sleep(ctx, max(failing.Pause(), rereadAfter))
+		parallel.Sleep(ctx, pause)
+		if turn%uint(len(replicas)) == 0 {
+			pause = min(2*pause, mostNewsPause)
+		}
 	}
 }
 

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+func TestAWorkersDialWaitsForTheQuorum(t *testing.T) {
+	testsize.Long(t)
+	s := newSite(t)
+	s.await("replica-1")
+	s.stops["replica-2"]()
+	s.stops["replica-3"]()
+	s.start("coordinator-1", pki.Coordinator)
+	client := wire.NewClient(s.member("worker", pki.Worker).Identity, pki.Coordinator)
+	dialled := make(chan error, 1)
+	go func() {
+		stream, err := client.Upgrade(t.Context(), s.address("coordinator-1"), workerPath, nil)
+		if err == nil {
+			err = stream.Close()
+		}
+		dialled <- err
+	}()
+	select {
+	case err := <-dialled:
+		t.Fatalf("without a quorum, the dial ended with %v", err)
+	case <-time.After(settleWithin + time.Second):
+	}
+	for _, name := range []string{"replica-2", "replica-3"} {
+		s.start(name, pki.Replica)
+	}
+	if err := <-dialled; err != nil {
+		t.Error(err)
+	}
+}
