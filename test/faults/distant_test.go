@@ -101,7 +101,7 @@ func TestADistantLeaderLasts(t *testing.T) {
 		t.Errorf("there were %d elections", held)
 	}
 
-	for round := range 6 {
+	for round := range 12 {
 		replicas = cluster.Replicas(busy)
 		lose := replicas[0].Stop
 		if round%2 == 1 {

@@ -70,6 +70,8 @@ func (s *sender) await(ctx context.Context) bool {
 func (s *sender) post(ctx context.Context) (answered bool, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	s.posting.Store(true)
+	defer s.posting.Store(false)
 	p := &post{sender: s, end: end, parcels: make(chan parcel, mostParcels), open: make(chan struct{})}
 	p.to, _ = s.waiting()
 	first := p.launch()

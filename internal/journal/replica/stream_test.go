@@ -42,6 +42,26 @@ func TestMessagesDoNotWaitForReceipts(t *testing.T) {
 	}
 }
 
+func TestBothLanesOpenBeforeThereIsAnythingToWrite(t *testing.T) {
+	c := newCluster(t, "warm", 3)
+	posts := make(chan struct{}, 64)
+	c.members[1].serve(func(w http.ResponseWriter, r *http.Request) {
+		posts <- struct{}{}
+		for decoder := gob.NewDecoder(r.Body); decoder.Decode(new(batch)) == nil; {
+			_, _ = w.Write([]byte{0})
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	c.start(0)
+	for lane := range 2 {
+		select {
+		case <-posts:
+		case <-time.After(time.Minute):
+			t.Fatalf("%d lanes are open", lane)
+		}
+	}
+}
+
 // An earlier release reads one batch of a post, and answers 204.
 func TestAPeerThatTakesOneBatchAtATimeMissesNothing(t *testing.T) {
 	c := startCluster(t, "mixed", 3)

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -47,6 +48,10 @@ func (r route) enqueue(m Message) {
 		r.bulk.enqueue(m)
 	case !m.reminder:
 		r.control.enqueue(m)
+		// A hello also opens the other lane, or else the first write after an election would wait for a connection.
+		if m.Raft == nil && m.Fetch == nil && !r.bulk.posting.Load() {
+			r.bulk.enqueue(m)
+		}
 	case r.reminders != nil:
 		r.reminders.enqueue(m)
 	}
@@ -68,7 +73,8 @@ type sender struct {
 	// arrived is told how long each batch waited for its receipt.
 	arrived func(took time.Duration)
 	// brief is set if each post ends with its first batch.
-	brief bool
+	brief   bool
+	posting atomic.Bool
 
 	mu      sync.Mutex
 	address string
