@@ -120,20 +120,22 @@ func (l *Log) Contest(at int64, b Band, weight uint32, site uint8, way Way) {
 	l.Grown(1, at)
 }
 
-// Spell is Send for a series of answered first tries that TakesSingly.
-func (l *Log) Spell(t *Tries, lots Lots) {
-	if int64(t.Last) < l.from {
+// Spell is Send for a series of answered first tries that it TakesSingly.
+func (l *Log) Spell(first, last, period int64, weight uint32, aim Aim, lots Lots) {
+	if last < l.from {
 		return
 	}
-	for at := t.From(l.from); at <= int64(t.Last); at += int64(t.Period) {
-		l.Draws = append(l.Draws, Draw{int32(at), Band{lots.Of(at) + 1, All}, t.Weight, Aim{Site: t.Site, Way: t.Way}})
+	for at := first; at <= last; at += period {
+		if at >= l.from {
+			l.Draws = append(l.Draws, Draw{int32(at), Band{lots.Of(at) + 1, All}, weight, aim})
+		}
 	}
-	l.Grown(1, int64(t.Last))
+	l.Grown(1, last)
 }
 
 // TakesSingly reports whether it does so with a series.
-func (l *Log) TakesSingly(t *Tries) bool {
-	return int64(t.Last) < l.SinglyUntil && int64(t.Last-t.First) < int64(l.Few)*int64(t.Period)
+func (l *Log) TakesSingly(first, last, period int64) bool {
+	return last < l.SinglyUntil && last-first < int64(l.Few)*period
 }
 
 // Sent returns the tries, with those that have become parts of draws.

@@ -35,16 +35,17 @@ func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seco
 // next takes an excess on to the next, and reports whether there is one before an end.
 func (b *block) next(e *excess, end int64, suspects *load.Seconds) bool {
 	e.from = b.firstOver(e, end, suspects)
-	e.to, e.Tries = e.from, load.Traffic{}
+	e.to = e.from
 	switch {
 	case e.from == end:
 		return false
 	case b.tried.Has(e.from):
 		e.Tries = b.tries[e.from]
-		for e.to++; e.to < end && b.tried.Has(e.to) && b.tries[e.to] == e.Tries && !b.stepped.Has(e.to); {
+		for e.to++; e.to < end && !b.stepped.Has(e.to) && b.tried.Has(e.to) && b.tries[e.to] == e.Tries; {
 			e.to++
 		}
 	default:
+		e.Tries = load.Traffic{}
 		e.to = b.stepped.First(e.from+1, b.tried.First(e.from, end))
 	}
 	return true
@@ -54,7 +55,9 @@ func (b *block) next(e *excess, end int64, suspects *load.Seconds) bool {
 func (b *block) firstOver(e *excess, end int64, suspects *load.Seconds) int64 {
 	for at := e.to; at < end; {
 		if b.stepped.Has(at) {
-			e.Floods.Add(b.steps[at])
+			for way, step := range &b.steps[at] {
+				e.Floods[way] += step
+			}
 		}
 		udp := load.RoomFor(e.site.Free(keyset.UDP)) - e.Floods[load.OverUDP-1] - e.Floods[load.OverBoth-1]
 		tcp := load.RoomFor(e.site.Free(keyset.TCP)) - e.Floods[load.OverTCP-1] - e.Floods[load.OverBoth-1]

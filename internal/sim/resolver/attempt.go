@@ -42,7 +42,10 @@ func (a *attempt) weight() uint32 { return uint32(max(a.queries, 1)) * uint32(lo
 
 // draw settles the try that is pending. It returns the shares with which that goes so. If they hold All, it has won.
 func (a *attempt) draw(s *load.Shares, lots load.Lots, now int64) load.Band {
-	lot := lots.Of(now) / load.Share(max(a.queries, 1))
+	lot := lots.Of(now)
+	if a.queries > 1 {
+		lot /= load.Share(a.queries)
+	}
 	band, queries := s.Try(int(a.site), a.way, now, lot, a.mostQueries)
 	if band.Most != load.All {
 		a.queries = queries

@@ -229,20 +229,15 @@ func (u *Runner) firstDropped(t *Track, kind Event, m *move, horizon moment) mom
 // repeat makes those that come before a second, and reports whether it could. Each is answered at once.
 func (u *Runner) repeat(t *Track, kind Event, m *move, before moment) bool {
 	f, period := &u.fetches[kind&1], m.after[kind&1]
-	last := before - 1 - moment(uint32(before-1-f.due)%uint32(period))
+	last := f.due
+	if before-f.due > period {
+		last = before - 1 - moment(uint32(before-1-f.due)%uint32(period))
+	}
 	if m.redates && !u.redate(t, m, int64(last)) {
 		return false
 	}
 	if t.log != nil {
-		tries := load.Tries{
-			First: int32(f.due), Last: int32(last), Period: int32(period), Weight: u.firstWeight,
-			Site: u.route.Home, Way: t.way, Answered: uint8(kind) + 1,
-		}
-		if t.direct && t.log.TakesSingly(&tries) {
-			t.log.Spell(&tries, t.lots[kind&1])
-		} else {
-			t.wire.Send(tries)
-		}
+		u.tellSeries(t, kind, last, period)
 	}
 	if m.renewed {
 		u.expires = last + m.lifetime
@@ -250,4 +245,18 @@ func (u *Runner) repeat(t *Track, kind Event, m *move, before moment) bool {
 	f.due, t.redated = last+period, t.redated || m.redates
 	t.Events, u.Last = t.Events+1, max(u.Last, int32(last))
 	return true
+}
+
+// tellSeries does so for the first tries from the one that is due up to a last.
+func (u *Runner) tellSeries(t *Track, kind Event, last, period moment) {
+	first := u.fetches[kind&1].due
+	if t.direct && t.log.TakesSingly(int64(first), int64(last), int64(period)) {
+		aim := load.Aim{Site: u.route.Home, Way: t.way}
+		t.log.Spell(int64(first), int64(last), int64(period), u.firstWeight, aim, t.lots[kind&1])
+		return
+	}
+	t.wire.Send(load.Tries{
+		First: int32(first), Last: int32(last), Period: int32(period), Weight: u.firstWeight,
+		Site: u.route.Home, Way: t.way, Answered: uint8(kind) + 1,
+	})
 }

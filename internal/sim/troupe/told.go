@@ -26,8 +26,12 @@ func (all *told) add(l *line, frontier int64, more func(length int) int) {
 	all.append(&l.Tries, l.place)
 }
 
+// append needs room.
 func (all *told) append(t *load.Tries, place int32) {
-	all.lines = append(all.lines, toldLine{*t, place, all.latest[place]})
+	all.lines = all.lines[:len(all.lines)+1]
+	l := &all.lines[len(all.lines)-1]
+	l.Tries, l.place = *t, place
+	l.earlier = all.latest[place]
 	all.latest[place] = int32(len(all.lines))
 }
 
