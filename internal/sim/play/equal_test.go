@@ -257,6 +257,19 @@ func TestACheckpointKeepsItsOwnCourse(t *testing.T) {
 	compare(t, stage, seed)
 }
 
+// A flood that is told again may be cut at the end of a page, where it was not before.
+func TestFiguresHoldAfterAnyRound(t *testing.T) {
+	const seed = 910243
+	p, people := storm.Any(seed).Load(t)
+	stage := stageOf(p, people, seed)
+	stage.Threads, stage.Room = 2, 1<<30
+	stage.Lottery = load.Lottery{Number: 5, Most: true, Candidate: 1}
+	want := hold(t, stage, 0)
+	for pace := range uint64(3) {
+		compareProgress(t, want, hold(t, stage, seed+pace))
+	}
+}
+
 func TestPlaysWithoutFiguresEndAlike(t *testing.T) {
 	for seed := range uint64(4) {
 		p, people := storm.Any(seed).Load(t)

@@ -109,7 +109,7 @@ func (p *Play) Dropped() bool {
 // Advance plays one more round on the way to a second. Reached stops there, or where Events is over a budget.
 func (p *Play) Advance(ctx context.Context, until, budget int64) error {
 	if p.frontier >= until || p.Events > budget {
-		p.settle(min(p.frontier, until), budget, func() {})
+		p.settleAtRest(min(p.frontier, until), budget)
 		return nil
 	}
 	return cmp.Or(p.round(ctx, until, budget), ctx.Err())
@@ -144,7 +144,6 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.pace.adapt(cue, &found)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips
-	p.buildUpTo(func(*site) int64 { return p.frontier }) // A site that has gone back lacks some of the final load.
 	return nil
 }
 
@@ -212,6 +211,16 @@ func (p *Play) buildUpTo(second func(*site) int64) int64 {
 func (p *Play) ttl() int64 { return p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL }
 
 func (p *Play) volume() int64 { return troupe.VolumeSeconds(p.ttl()) }
+
+// settleAtRest is settle without a cue. An answer leaves the final load as it is, but may tell it in other pieces, and
+// it is making a cue that puts those together.
+func (p *Play) settleAtRest(until, budget int64) {
+	p.buildUpTo(func(*site) int64 { return p.frontier })
+	for _, s := range p.sites {
+		s.carryFloods(p.frontier)
+	}
+	p.settle(until, budget, func() {})
+}
 
 // settle moves Reached on through final seconds, unless the budget runs out on the way.
 // While the gauges are given those, it lets later pages be built.

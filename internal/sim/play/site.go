@@ -252,18 +252,25 @@ func (s *site) forget() (watched []keyset.Span) {
 	return keyset.Merge(watched)
 }
 
-// appendStale adds the blocks whose shares before a second may no longer follow from their load.
-func (s *site) appendStale(stale []*block, window int64) []*block {
+// carryFloods gives the blocks before a second what now flows in from the earlier ones.
+func (s *site) carryFloods(until int64) {
 	floods := s.floods
 	floods[load.OverBoth-1] += s.unknown
-	for b, span := range s.blocksIn(keyset.Span{From: s.first << load.PageBits, To: window}) {
+	for b := range s.blocksIn(keyset.Span{From: s.first << load.PageBits, To: until}) {
 		if b.floods != floods {
 			b.floods, b.corrected = floods, min(b.corrected, max(b.zero, s.frontier))
 		}
+		floods.Add(b.rise)
+	}
+}
+
+// appendStale adds the blocks whose shares before a second may no longer follow from their load.
+func (s *site) appendStale(stale []*block, window int64) []*block {
+	s.carryFloods(window)
+	for b, span := range s.blocksIn(keyset.Span{From: s.first << load.PageBits, To: window}) {
 		if b.corrected < span.To {
 			stale = append(stale, b)
 		}
-		floods.Add(b.rise)
 	}
 	return stale
 }
