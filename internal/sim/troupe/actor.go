@@ -54,8 +54,6 @@ type part struct {
 	// No 64 horizons are before their soonest. summoned holds the actors that must be played again.
 	soonest  []int32
 	summoned places
-	// reliant holds those that have had a draw without a ticket since a ceiling was last broken.
-	reliant places
 	// due holds the next to have a turn, and wanted is room for their runners.
 	due    []cued
 	wanted []*fastforward.Runner
@@ -146,10 +144,9 @@ func newPart(t *Troupe, actors, peers int) *part {
 		script:    script{going: make([][]line, len(t.Root.Sites))},
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
-		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), reliant: make(places, actors/64+1),
-		replaced: make([]uint8, actors+1),
-		sheet:    sheet{cells: make([]load.Rate, len(t.Root.Sites)<<siteShift<<load.PageBits)},
-		peers:    peers, clients: map[population.Met][]int32{},
+		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make([]uint8, actors+1),
+		sheet: sheet{cells: make([]load.Rate, len(t.Root.Sites)<<siteShift<<load.PageBits)},
+		peers: peers, clients: map[population.Met][]int32{},
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
 		each:     t.entriesEach(),

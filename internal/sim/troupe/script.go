@@ -101,9 +101,6 @@ func (p *part) extendLog(place int32, horizon int64) {
 	for i := 0; i < len(draws) && p.silent; i++ {
 		draws[i].Weight = 0
 	}
-	if p.ceiled {
-		draws = p.rely(place, draws)
-	}
 	p.issue(place, draws)
 }
 

@@ -57,10 +57,6 @@ type Troupe struct {
 	trusts  []trust
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
-	// ceiled is set if any lane has a ceiling. brokenAt is as in checkCeilings.
-	ceilings [mostLanes]ceiling
-	ceiled   bool
-	brokenAt int64
 	// dropping lists the sites that do so in the window.
 	dropping []int
 	// Short lines that begin before spellsUntil become tickets at once, even if they are not watched.
@@ -126,7 +122,6 @@ func (t *Troupe) take(cue *Cue) {
 		}
 	}
 	t.distrust()
-	t.brokenAt = t.checkCeilings()
 }
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
@@ -137,7 +132,6 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.review()
 	p.open()
 	p.check()
-	p.summonReliant()
 	for _, c := range played {
 		for _, place := range p.clients[c.met] {
 			p.summoned.add(place)
