@@ -73,7 +73,9 @@ func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient
 		peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
 		return peers
 	}
-	return &ComputeClient{open(), open()}
+	c := &ComputeClient{open(), open()}
+	c.reviewers.inOrder = true
+	return c
 }
 
 // Progress implements service.Compute.

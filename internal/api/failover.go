@@ -49,6 +49,8 @@ type peers struct {
 	relayed bool
 	// patience is how long a call without a deadline waits for the first sign that a node is working on it.
 	patience time.Duration
+	// inOrder has every call begin with the first node, near or far, so that all callers meet the same one.
+	inOrder bool
 	// preferred indexes the node that is asked first.
 	preferred atomic.Int64
 	// begun is set by the first call, and failed is when a node was last passed over.

@@ -20,6 +20,9 @@ const (
 
 // first returns the node to ask first: the one that answered last, unless another is much nearer.
 func (p *peers) first(ctx context.Context, addresses []string) int {
+	if p.inOrder {
+		return 0
+	}
 	if len(addresses) > 1 && !p.begun.Swap(true) {
 		brief, cancel := context.WithTimeout(ctx, handshakesWithin)
 		_ = p.client.Ready(brief) // That greets every replica. The call itself waits for the outcome.

@@ -34,16 +34,10 @@ func MountReviews(mux *wire.Mux, reviewer *observe.Reviewer) {
 		})))
 }
 
-// fromTheFirst returns the coordinators in the order that all replicas share, so that one has all the reviews.
-func (c *ComputeClient) fromTheFirst() *peers {
-	c.reviewers.preferred.Store(0)
-	return c.reviewers
-}
-
 // Review asks a coordinator. Whatever keeps it from answering, such as being of another release, is only for now.
 // So the gate stays closed, and no reason opens it.
 func (c *ComputeClient) Review(ctx context.Context, q observe.Question) (observe.Answer, error) {
-	answer, err := post[observe.Answer](ctx, c.fromTheFirst(), reviewPath, q)
+	answer, err := post[observe.Answer](ctx, c.reviewers, reviewPath, q)
 	if err != nil {
 		return answer, fault.Unavailablef("the saved logs have yet to be compared again: %s", fault.From(err).Message)
 	}
@@ -54,7 +48,7 @@ func (c *ComputeClient) Review(ctx context.Context, q observe.Question) (observe
 func (c *ComputeClient) Holdings(ctx context.Context, request service.HoldingsRequest) ([][]byte, error) {
 	body, err := json.Marshal(request)
 	if err == nil {
-		body, err = c.fromTheFirst().call(ctx, http.MethodPost, holdingsPath, body)
+		body, err = c.reviewers.call(ctx, http.MethodPost, holdingsPath, body)
 	}
 	if err != nil {
 		return nil, err
