@@ -76,12 +76,15 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 			return best, nil
 		}
 	}
+	if best != gains.after {
+		if lucky, err := s.restsOnLuck(ctx, best); lucky || err != nil { // Other seeds would undo a finer choice too.
+			s.cutShort = true
+			return best, err
+		}
+	}
 	best, err = s.dropOwners(ctx, best, demands)
 	if err != nil {
 		return nil, err
-	}
-	if s.bars != nil && len(best.owners) > manyOwners { // What so many could spare with some seeds, others would need.
-		return best, nil
 	}
 	return s.dropTasks(ctx, best)
 }

@@ -140,6 +140,18 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	return all, nil
 }
 
+// restsOnLuck reports whether other seeds fail a go that needed no play, or an earlier one.
+// It does not ask where rehearsals are so cheap that a search can be exact.
+func (s *search) restsOnLuck(ctx context.Context, t *trial) (bool, error) {
+	if s.allowance == mostRehearsals || sweep.Strained(t.own) {
+		return false, nil
+	} else if s.bars != nil {
+		return true, nil
+	}
+	others, err := s.trySeeds(ctx, t, false)
+	return others.goes() < enoughSeeds, err
+}
+
 // beyondLuck pulls a lever until what it finds holds with other seeds too. It returns nil if nothing does.
 //
 // The least that makes a go with one seed is fitted to that seed's luck, and fails with about half of the others.
