@@ -51,7 +51,7 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 		return t, nil
 	}
 	s.hope = hope
-	if s.broke() {
+	if s.halfSpent() { // A mixture will add capacity to it.
 		return nil, nil
 	}
 	return s.beyondLuck(ctx, l)
