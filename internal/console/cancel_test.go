@@ -42,6 +42,19 @@ func TestASearchIsCancelledBetweenItsRehearsals(t *testing.T) {
 	demand(t, "the page", page.body, "was cancelled")
 }
 
+func TestASearchThatIsCancelledShowsWhatItHasAndMayBeBegunAgain(t *testing.T) {
+	for kind, people := range map[string]string{"remedy": slowBank, "size": "groups: [{name: sound, count: 20}]"} {
+		cluster := servicetest.New()
+		rehearse(t, cluster, "first", limited, people)
+		address := serve(t, &cancellingService{Eager: servicetest.Eager{Cluster: cluster}})
+		page := submit(t, address+kind, "run=first", "")
+		for strings.Contains(page.body, `name="stop"`) {
+			page = ask(t, http.MethodGet, address+kind+"?run=first", "")
+		}
+		demand(t, kind, page.body, "The search was stopped after", "Search again")
+	}
+}
+
 func TestAComputingRehearsalIsStoppedButNoRealRollover(t *testing.T) {
 	cluster := servicetest.New()
 	address := serve(t, cluster)

@@ -66,9 +66,13 @@ func (p *pages) studiesOf(ctx context.Context, name string) (journal.Run, studie
 	for kind := range studyKinds {
 		switch result := p.searches.state(studyKey(kind, run)).result.(type) {
 		case *remedy.Result:
-			found.Remedies = result.ToKeep().(*remedy.Kept)
+			if result != nil && (!result.Stopped || found.Remedies == nil) {
+				found.Remedies = result.ToKeep().(*remedy.Kept)
+			}
 		case *remedy.Sizing:
-			found.Sizing = result
+			if result != nil && (!result.Stopped || found.Sizing == nil) {
+				found.Sizing = result
+			}
 		case *sensitivity.Result:
 			found.effects = result
 		}
@@ -105,11 +109,11 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 		scratch.Service, scratch.Progress = svc, show
 		defer scratch.Tidy(ctx)
 		result, err := studyKinds[kind](ctx, scratch, run)
-		if err != nil {
+		if err != nil && kind == sensitivity.Study {
 			return nil, err
 		}
-		if !isWritable(run) {
-			return result, nil
+		if err != nil || !isWritable(run) { // One that was stopped shows what it has, but the run does not keep that.
+			return result, err
 		}
 		if service.KeepResult(ctx, p.svc, run, kind, result) == nil { // A planner may not, in another's run.
 			result = nil

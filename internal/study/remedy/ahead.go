@@ -37,6 +37,26 @@ const nearlySure = 0
 // threadsFor is about how many a rehearsal keeps busy.
 func threadsFor(resolvers int64) int64 { return 2 + resolvers>>16 }
 
+// tryBesideItsTests is try. If a go would be a lever's answer, what that must then pass begins on any idle threads.
+func (s *search) tryBesideItsTests(ctx context.Context, c change, isAnswer bool) (*trial, error) {
+	manifest, err := s.mended(c)
+	if err != nil || manifest == nil || !isAnswer || s.strained && !s.hopeful {
+		return s.try(ctx, c)
+	}
+	testing, cancel := context.WithCancel(ctx)
+	context.AfterFunc(s.ahead.ended, cancel)
+	hope, threads := &trial{change: c, manifest: manifest}, threadsFor(s.run.Resolvers)
+	if s.hopeful && s.bars != nil {
+		s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
+	}
+	s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.trySeeds(ctx, hope, false) })
+	t, err := s.try(ctx, c)
+	if !t.isGo() {
+		cancel()
+	}
+	return t, err
+}
+
 // foresee has a copy of the search do some work until ctx ends, and reports whether there were threads for that.
 func (s *search) foresee(ctx context.Context, threads int64, work func(context.Context, *search)) bool {
 	if !s.ahead.idle.TryAcquire(threads) {

@@ -12,7 +12,7 @@ import (
 const eventsPerResolver = 40
 
 // Each lever has a purse: the most of some work, some passes, and some rehearsals like the run's own.
-const leastPurse, passesInPurse, runsInPurse = 200_000_000, 80, 6
+const leastPurse, passesInPurse, runsInPurse = 100_000_000, 80, 4
 
 // One pull of a lever may rehearse this many resolvers in all, within these numbers of trials.
 const (
@@ -43,7 +43,6 @@ func inAllLotteries(r report.Report, pass int64) (work int64) {
 func (s *search) setBudget() {
 	pass := eventsPerResolver * s.run.Resolvers
 	s.purse = max(leastPurse, passesInPurse*pass, runsInPurse*workOf(s.base.own))
-	s.dearPlay = leastPurse / otherSeeds
 	s.allowance = int(min(max(resolversPerPull/s.run.Resolvers, fewestRehearsals), mostRehearsals, s.purse/2/pass))
 }
 

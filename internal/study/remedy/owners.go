@@ -64,7 +64,7 @@ func (s *search) fewestOwners(ctx context.Context, from *trial) (*trial, error) 
 		if len(owners) >= len(best.owners) {
 			break
 		}
-		last, err = s.try(ctx, change{from.plan, owners, best.tasks})
+		last, err = s.tryBesideItsTests(ctx, change{from.plan, owners, best.tasks}, gains.coarse)
 		if err != nil {
 			return nil, err
 		}

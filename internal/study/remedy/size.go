@@ -126,13 +126,13 @@ func (z *sizer) find(ctx context.Context) (err error) {
 	return err
 }
 
-// settle makes the best trial the result.
+// settle makes the best trial the result, unless playing it loses a go.
 func (z *sizer) settle(ctx context.Context) error {
 	least, err := z.played(ctx, z.best.plan, z.manifest)
-	if err != nil {
+	if err != nil || least.Decision != report.Go && z.result.Plan != "" {
 		return err
 	}
-	z.result.Harm, z.result.Plan = z.harm(z.best.plan, least), ""
+	z.result.Harm = z.harm(z.best.plan, least)
 	if least.Decision != report.Go {
 		z.result.Reason += z.onConnections()
 		return nil

@@ -119,3 +119,17 @@ func TestASmallPurseEndsInAGenerousOption(t *testing.T) {
 		t.Errorf("%d rehearsals find: %s %d find: %s", few, generous.Summary, many, least.Summary)
 	}
 }
+
+func TestAnAnswerThatOnlyOverloadUndoesGetsCapacity(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	s := newTestSearch(t, fewHours+starved, groups(pushed+"  - {name: bank, count: 30, validation: off}"))
+	result := new(Result)
+	s.purse = 1
+	if err := s.pullLevers(t.Context(), result, Query{}); err != nil || len(result.Options) != 1 || s.hope == nil {
+		t.Fatalf("there are %d options, and the hope is %v: %v", len(result.Options), s.hope, err)
+	}
+	if o := result.Options[0]; len(o.Owners) == 0 || len(o.Capacity) == 0 || goes(t, o) < enoughSeeds {
+		t.Errorf("%s %s", o.Summary, o.Outcome())
+	}
+}

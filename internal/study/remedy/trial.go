@@ -96,7 +96,7 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 		return nil, err
 	}
 	s.mendable = mendableCauses(s.plan.Limits.Except)
-	s.allowance = fewestRehearsals
+	s.allowance, s.dearPlay = fewestRehearsals, 20_000_000
 	// A rehearsal that has run to its end is a what-if as a whole. Any other run goes on from its saved steps.
 	if run.Actual || run.Saved < len(s.plan.Steps) {
 		s.fixed = run.Saved
