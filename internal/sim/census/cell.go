@@ -61,15 +61,13 @@ type step struct {
 	way  load.Way
 }
 
-// addUp fills and gauges the cells of a column, given its part of each sheet.
-func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
-	s, site := t.Schedule, column%len(t.grains)
-	cells := make([]cell, 1+len(s.Phases))
-	t.cells[column] = cells
+// fill returns a site's cells for some parts of a column.
+func (t *tally) fill(ctx context.Context, site int, parts [][]byte) ([]cell, error) {
+	cells := make([]cell, 1+len(t.Schedule.Phases))
 	var ends []int64
 	for i := range cells {
 		c := &cells[i]
-		c.grain, ends = t.grains[site], append(ends, s.SpanOf(i-1).To)
+		c.grain, ends = t.grains[site], append(ends, t.Schedule.SpanOf(i-1).To)
 		c.spreads = !Everybody(t.Resolvers) && t.Closer < closest
 		if t.views[i].sites()>>site&1 == 1 {
 			c.view, c.long = t.views[i], map[rhythm]*pile[series]{}
@@ -90,11 +88,47 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 	}
 	for _, data := range parts {
 		if err := readColumn(ctx, data, enter); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return cells, nil
+}
+
+// join takes in what another has been filled with.
+func (c *cell) join(other *cell) {
+	c.grain = max(c.grain, other.grain)
+	c.agenda.Join(&other.agenda)
+	c.entered.join(&other.entered)
+	for of, list := range other.long {
+		if own := c.long[of]; own != nil {
+			list.join(own)
+		}
+		c.long[of] = list
+	}
+}
+
+// addUp fills and gauges the cells of a column, given its part of each sheet.
+func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
+	const bytesForAThread, mostThreads = 1 << 19, 4
+	site, bytes := column%len(t.grains), 0
+	for _, data := range parts {
+		bytes += len(data)
+	}
+	filled := make([][]cell, min(1+bytes/bytesForAThread, mostThreads))
+	err := parallel.Each(ctx, len(filled), func(i int) (err error) {
+		filled[i], err = t.fill(ctx, site, parts[len(parts)*i/len(filled):len(parts)*(i+1)/len(filled)])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	cells := filled[0]
+	t.cells[column] = cells
 	return parallel.Each(ctx, len(cells), func(i int) error {
 		c := &cells[i]
+		for _, others := range filled[1:] {
+			c.join(&others[i])
+		}
 		c.gauge = load.NewGauge(t.gauged, site, int64(t.Resolvers), c.grain)
 		c.gauge.Ample, c.overFrom = t.isAmple(), keyset.Never
 		if t.AmpleUntil != nil {

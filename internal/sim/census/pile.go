@@ -15,6 +15,10 @@ func (p *pile[T]) add(item T) {
 	*top, p.count = append(*top, item), p.count+1
 }
 
+func (p *pile[T]) join(other *pile[T]) {
+	p.layers, p.count = append(p.layers, other.layers...), p.count+other.count
+}
+
 func (p *pile[T]) all(yield func(*T) bool) {
 	for _, layer := range p.layers {
 		for i := range layer {

@@ -148,6 +148,14 @@ func (c *Count) addGoing(base int32) {
 	c.going = going
 }
 
+// Join takes the series of another for the same span.
+func (a *Agenda) Join(other *Agenda) {
+	for tile, bundles := range other.tiles {
+		a.tiles[tile] = append(a.tiles[tile], bundles...)
+	}
+	a.work += other.work
+}
+
 // Work returns about how many times its series have to be looked at.
 func (a *Agenda) Work() int64 { return a.work }
 
