@@ -77,7 +77,7 @@ func (h *holding) passCalm(ctx context.Context, phase keyset.Span) error {
 	const mostInVain = 3
 	until := min(c.MostFrom[1+h.Phase], phase.To)
 	if until == now && h.unsure() != (census.View{}) {
-		h.Resting = false
+		h.Resting, h.NextLook = false, now+1
 		return nil
 	}
 	if !isWorth(until) || until == now {
