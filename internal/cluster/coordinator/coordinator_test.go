@@ -429,9 +429,8 @@ func TestARetryDoesNotCountOrSolveAgain(t *testing.T) {
 		a := c.nextAssign(failing)
 		c.startWorker("early")
 		c.awaitWorkers(2)
-		refuse(a)
-		for census := a.Key; a.Key == census; {
-			a = c.nextAssign(failing)
+		for census := a.Key; a.Key == census; a = c.nextAssign(failing) {
+			refuse(a) // The census may have been cut anew, and a worker that sat on it would be shunned.
 		}
 		c.node("early").stop()
 		go func() {
