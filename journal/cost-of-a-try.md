@@ -72,3 +72,17 @@ A portion is in the order of its kinds. With 16 troupes it has eight hands, so e
 - **That the loops were bound by their instructions.** Halving those for issuing and checking gained 2%. The time moved to the same waits for memory.
 - **That the tier of caches was why a troupe's threads were uneven.** `halvard` has none. Caches now use all threads, which was not timed.
 - **That a change could be timed under the old profile for the compiler.** New functions are not inlined by it, which hid about a tenth.
+
+## On 32 idle cores
+
+These are medians of three, with the worst run after them, for the cast and the play alone. Each gave the same shares. *After* also has a quicker cast and huge pages, which are not of this work, and a fresh profile for the compiler.
+
+| Input, up to day | Wait at d819fe7c, s | After | And with rounds counted as dearer | Play's core-seconds | Exchanges |
+|---|--:|--:|--:|--:|--:|
+| `halvard`, 640 | 3.8 (6.0) | 2.7 (3.0) | 2.5 (2.8) | 27 to 25 | 98 to 77 |
+| `echoing-storm`, 480 | 9.1 (13.0) | 7.6 (8.3) | 6.2 (6.2) | 115 to 87 | 873 to 554 |
+| `nightly-storm`, 290 | 2.9 (3.9) | 2.3 (2.5) | 2.2 (2.3) | 35 to 30 | 120 to 81 |
+| `recurring`, 110 | 5.1 (6.7) | 4.2 (4.5) | 3.9 (4.1) | 68 to 61 | 285 to 192 |
+| `random-7103`, 184 to 202 | 5.2 (6.3) | 3.9 (4.0) | 3.1 (3.3) | 59 to 44 | 149 to 55 |
+
+The first run before was on a machine that had just started. A round costs about 4 ms there, and the pace had assumed far less. Twice as many parts as threads gained no more than the rounds that they spared.

@@ -11,6 +11,7 @@
 //  3. The troupes play again whoever has a draw that now falls the other way, and tell what that has changed.
 //
 // No second's load depends on its own share, so everything up to the first such draw is final. That is the frontier.
+// What lies before it goes to the gauges (read.go).
 // Guesses, windows (pace.go) and the number of troupes decide only how soon it moves, and never the result.
 // A troupe that is lost takes nothing final with it: another plays its resolvers up to the frontier.
 package play

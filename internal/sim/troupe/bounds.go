@@ -12,7 +12,8 @@ import (
 // Most of the time a site has room to spare, and it is enough to prove that. So each part counts its own load, and
 // tells only the most that a page has in any second. Where the sum of those fits, nothing is dropped.
 //
-// An actor that is played after the count only adds to a bound. Once many have, the part counts again.
+// Tickets are added as they are told, and lines are counted: roughly (dials.go), unless that is too loose. An actor
+// that is played after the count only adds to a bound. Once many have, the part counts again.
 
 // lanes holds a load for each transport.
 type lanes [keyset.Transports]load.Rate
