@@ -89,7 +89,7 @@ func (l *Link) open(call *Call, returned chan *Return) dispatch.Ticket {
 	c.serial++
 	call.Ticket, c.made[c.serial] = c.serial, returned
 	l.Send(Message{Call: call})
-	return call.Ticket
+	return c.serial
 }
 
 func (r *Return) err() error {
