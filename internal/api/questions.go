@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
@@ -152,45 +150,4 @@ func MountAnswers(mux *wire.Mux, ask Answerer) {
 		return l.admit(func(w http.ResponseWriter, r *http.Request) error { return ask(r.Context(), w, q) })(w, r)
 	}
 	mux.Handle("POST "+questionPath, wire.Allow(pki.Replica).Limit(maxRequestBytes), work)
-}
-
-// AnswerFrom returns the Answerer that does the work in this process.
-func AnswerFrom(blobs jobs.Blobs, compute service.Compute) Answerer {
-	return func(ctx context.Context, w io.Writer, q Question) (err error) {
-		runs := make([]*records.Run, len(q.Runs))
-		for i, chosen := range q.Runs {
-			runs[i], err = chosen.OpenAt(ctx, blobs, compute)
-			if err != nil {
-				return err
-			}
-		}
-		if q.Resolver != "" && len(runs) == 1 {
-			return q.explain(ctx, w, runs[0], blobs, compute)
-		}
-		return q.answer(ctx, w, runs)
-	}
-}
-
-func (q Question) answer(ctx context.Context, w io.Writer, runs []*records.Run) error {
-	switch {
-	case q.Owners != nil && len(runs) == 1:
-		ranking, err := analysis.FindOwners(ctx, runs[0], *q.Owners)
-		if err != nil {
-			return err
-		}
-		return ranking.WriteJSON(w, "")
-	case q.Diff != nil && len(runs) == 2:
-		diff, err := analysis.Compare(ctx, runs[0], runs[1], *q.Diff)
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(w).Encode(diff)
-	case q.Verdicts != nil && len(runs) == 1:
-		selection, err := export.Select(runs[0], *q.Verdicts)
-		if err != nil {
-			return err
-		}
-		return selection.Write(ctx, export.NewWriter[export.Verdict](w, q.Format))
-	}
-	return fault.BadInputf("the question does not fit its runs")
 }
