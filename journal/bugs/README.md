@@ -5,6 +5,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 
 | File | Bug |
 |---|---|
+| [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
@@ -77,6 +78,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [copied-folder-counted-as-a-member](copied-folder-counted-as-a-member.md) | A copy of a member's folder let the last operator be revoked |
 | [copies-and-late-packets-were-miscounted](copies-and-late-packets-were-miscounted.md) | Copies and late packets were miscounted |
 | [copy-of-a-change-overtook-its-refusal](copy-of-a-change-overtook-its-refusal.md) | A copy of a change overtook its refusal |
+| [copy-of-a-promise-brought-it-back](copy-of-a-promise-brought-it-back.md) | A copy of a promise brought back a date that had slipped |
 | [copy-put-helpers-key-in-image](copy-put-helpers-key-in-image.md) | A copy of files put a helper's key into the image |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
@@ -114,6 +116,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [diff-and-backout-miscount](diff-and-backout-miscount.md) | `diff` passed over a forecast, and `diff` and `backout` did not count as the manual says |
 | [diff-took-doubt-for-repair](diff-took-doubt-for-repair.md) | `diff` called a resolver repaired when it had only become unknown |
 | [digest-of-another-type-was-trusted](digest-of-another-type-was-trusted.md) | An anchor was trusted by its tag when its digest could not be compared |
+| [distant-replicas-lose-their-leader](distant-replicas-lose-their-leader.md) | Distant replicas kept forgetting their leader |
 | [dnsmasq-cache-handed-on-its-copy](dnsmasq-cache-handed-on-its-copy.md) | A dnsmasq cache handed on its own copy of the key set |
 | [dnsmasq-ignored-a-smaller-buffer](dnsmasq-ignored-a-smaller-buffer.md) | A dnsmasq ignored a smaller buffer |
 | [dnsmasq-would-not-start](dnsmasq-would-not-start.md) | A dnsmasq that would not start validated |
@@ -161,6 +164,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fault-test-missed-double-counts](fault-test-missed-double-counts.md) | The fault test missed results that count twice |
 | [file-of-strays-hid-a-jump](file-of-strays-hid-a-jump.md) | A file of stray dates hid a jump |
 | [first-replicas-began-again](first-replicas-began-again.md) | The first replicas began a second history |
+| [floods-at-rest](floods-at-rest.md) | A phase's dropped queries could depend on the pace of its play |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [folder-without-ports-was-ruined](folder-without-ports-was-ruined.md) | A restored folder was ruined by a command before its first start |
 | [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |
@@ -238,6 +242,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [late-approval-of-a-correction-outlived-its-take-back](late-approval-of-a-correction-outlived-its-take-back.md) | A correction's late approval outlived its take-back |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
 | [late-finding-repeated-a-colleagues-note](late-finding-repeated-a-colleagues-note.md) | A late copy of a finding put a colleague's note into a second entry |
+| [late-hold-down-went-by-its-hour](late-hold-down-went-by-its-hour.md) | A hold-down that began late went by its lucky hour |
 | [late-probes-were-never-replayed](late-probes-were-never-replayed.md) | Late probes were never replayed |
 | [late-reboot-kept-state](late-reboot-kept-state.md) | A box that rebooted late was found to keep its state |
 | [late-write-got-an-older-namesakes-answer](late-write-got-an-older-namesakes-answer.md) | A late write got the answer that d9cac0c3 gave to a namesake |
@@ -248,6 +253,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-look-was-dropped](later-look-was-dropped.md) | A look later than its row was dropped |
+| [later-lost-state-kept-a-helpers-key](later-lost-state-kept-a-helpers-key.md) | A state that was later said to be lost kept a helper's key |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
 | [later-row-cleared-opaque-time](later-row-cleared-opaque-time.md) | A later row cleared the time in which a known resolver was opaque |
 | [later-row-settled-an-earlier-doubt](later-row-settled-an-earlier-doubt.md) | A later row settled an earlier doubt |
@@ -314,6 +320,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [no-tcp-without-evidence](no-tcp-without-evidence.md) | `tcp=false` rested on a capture that could not show TCP |
 | [no-users-was-a-go](no-users-was-a-go.md) | A population without users was a go |
+| [nodes-spin-in-an-outage](nodes-spin-in-an-outage.md) | Workers redialled without rest, and a damaged replica restarted for ever |
 | [nothing-checks-blobs](nothing-checks-blobs.md) | Nothing checked that a replica or a backup held the blobs that its runs name |
 | [objections-were-listed-twice](objections-were-listed-twice.md) | The report and `approve` knew fewer objections than the gate |
 | [observation-gave-a-second-sighting](observation-gave-a-second-sighting.md) | An observed pending key always counted as seen twice |
@@ -329,6 +336,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [old-key-skipped-the-hold-down](old-key-skipped-the-hold-down.md) | A key of long ago skipped the hold-down |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [old-log-cannot-be-checked](old-log-cannot-be-checked.md) | A log of d9cac0c3 needs a reason after `--new-model` |
+| [old-log-excused-a-caches-lack](old-log-excused-a-caches-lack.md) | An old log excused a cache's later lack |
 | [old-log-lifted-a-lag-of-shares](old-log-lifted-a-lag-of-shares.md) | An old log lifted a lag of the shares after an amendment |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
 | [older-label-beat-a-newer](older-label-beat-a-newer.md) | An older label beat a newer one |
@@ -339,6 +347,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
 | [one-name-counted-as-two](one-name-counted-as-two.md) | One name counted as two |
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
+| [one-process-never-played-cramped](one-process-never-played-cramped.md) | In one process, a play that outgrew the budget was never tried with less |
 | [one-reader-held-up-others](one-reader-held-up-others.md) | A slow reader was cut off, and paused ones held up all others |
 | [one-site-passed-for-a-fact](one-site-passed-for-a-fact.md) | A source's only site passed for a fact, although others were not captured |
 | [one-view-of-bind-stood-for-all](one-view-of-bind-stood-for-all.md) | The state of one view of BIND stood for all of them |
@@ -431,6 +440,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |
 | [remedy-command-dropped-facts](remedy-command-dropped-facts.md) | The command that remedy printed dropped the facts |
 | [remedy-json-hid-a-missed-deadline](remedy-json-hid-a-missed-deadline.md) | `remedy --json` did not say that a deadline had passed |
+| [remedy-never-ends-on-a-small-population](remedy-never-ends-on-a-small-population.md) | `remedy` gave nothing for a small population with overload |
 | [removal-was-announced-too-soon](removal-was-announced-too-soon.md) | A removal was announced too soon |
 | [removed-node-kept-a-valid-key](removed-node-kept-a-valid-key.md) | A removed node could keep or get a valid key |
 | [rename-replaced-a-linked-journal](rename-replaced-a-linked-journal.md) | A rename replaced the link to a journal |
@@ -602,6 +612,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [two-sound-looks-ended-approvals](two-sound-looks-ended-approvals.md) | Two sound looks at once ended the approvals |
 | [two-starts-in-one-second](two-starts-in-one-second.md) | A second's load depended on its own drops |
 | [unbound-dropped-a-ninth-signature](unbound-dropped-a-ninth-signature.md) | Unbound dropped a ninth signature |
+| [unbound-kept-an-early-key](unbound-kept-an-early-key.md) | An Unbound kept a key that was shipped over a year before its publication |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
 | [uncompared-still-called-unchanged](uncompared-still-called-unchanged.md) | A phase that was not compared was called unchanged |
 | [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
