@@ -7,6 +7,11 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 |---|---|
 | [exact-overload](exact-overload.md) | Why every query is played, and how the lottery is made fit for that |
 | [troupes](troupes.md) | How the play is shared between a leader and its workers |
+| [plays-as-tasks](plays-as-tasks.md) | How lotteries run side by side, and are reused after an amendment |
+| [cost-of-a-try](cost-of-a-try.md) | What a played try costs, and why there is no tape |
+| [one-pass](one-pass.md) | How often a resolver's quiet life is simulated |
+| [quiet-life](quiet-life.md) | What a whole resolver costs |
+| [overload-in-the-past](overload-in-the-past.md) | Why a site that was short before the start is slow to play |
 | [runners](runners.md) | What an overloaded try costs, and why memory is most of that |
 | [sparse-pages](sparse-pages.md) | Why small populations were slow, why idle workers stay idle, and the roofline on 32 cores |
 | [beats](beats.md) | What a troupe keeps and tells of its tries, and why most were told in vain |
@@ -52,6 +57,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [signals-beside-the-forecast](signals-beside-the-forecast.md) | How a gap is told from chance |
 | [every-command](every-command.md) | What each command, route and page costs, and where the gaps were |
 | [ranking-owners](ranking-owners.md) | What Owners and Compare cost where nearly all of an inventory fails |
+| [what-is-still-open](what-is-still-open.md) | When a step or an owner is overdue |
+| [draws](draws.md) | How a sweep draws guesses that are wrong together |
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
 | [remedy](remedy.md) | How `remedy` finds the least that will do |
@@ -69,6 +76,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | The replicated journal | Decides |
 |---|---|
 | [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
+| [distant-replicas](distant-replicas.md) | How the journal spans continents, and outlasts slow disks |
 | [changing-members](changing-members.md) | How replicas and the authority are replaced, and a lost majority goes on |
 | [second-person](second-person.md) | How approvals and the planner's role are enforced |
 | [checkpoints](checkpoints.md) | How the log is bounded, and damage noticed |
@@ -111,6 +119,10 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [ci-stages](ci-stages.md) | How CI keeps its timed tests from starving |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
+| [crews](crews.md) | How a play outlasts slow and lost machines |
+| [whole-runs](whole-runs.md) | How a sweep fills a cluster |
+| [scheduler-on-machines](scheduler-on-machines.md) | What the scheduler gains on 32 machines |
+| [freezes-on-a-budget](freezes-on-a-budget.md) | How freezes are tested within a memory budget |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
 
@@ -138,6 +150,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-gaps](trying-gaps.md) | What was tried against the bound on changes between two dates |
 | [trying-keys](trying-keys.md) | What was tried against images, pauses and early keys |
 | [trying-timers](trying-timers.md) | What was tried against the doubt of timers, and the lottery's start |
+| [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 
 ## Replaced designs
