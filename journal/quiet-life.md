@@ -50,7 +50,7 @@ nothing was changed in how a resolver with a `Wire` takes edges there, although 
   What is left is the number of courses, which the plain scheduler pays too: it has 24 of `changing/162`'s 26 s.
 - **The walk through the caches made hazards dear.** It is 1.2 s of those 95. The cost was playing each cache again for its keys.
 - **A new compiler's profile would pay, after all the changes to the play.** Four small workloads took 0.98 to 1.00 of their time, with both builds
-  on one core. The old one stays.
+  on one core.
 - **The random tests cover beginning again at the first date.** None of 300 of their inputs had a first date after the origin. The test of that
   now takes the benchmark's workloads.
 
