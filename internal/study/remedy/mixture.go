@@ -15,9 +15,13 @@ import (
 func (s *search) mixture(ctx context.Context, from *trial) (*trial, error) {
 	if s.hope != nil {
 		t, err := s.withRoomForAllSeeds(ctx, s.hope)
-		if t.isGo() {
+		switch {
+		case t.isGo() && s.hope.hoped:
 			return s.trimCapacity(ctx, t)
-		} else if err != nil || s.bars != nil {
+		case t.isGo(): // The run's own seed needs none of it, and so cannot say how much less would do.
+			s.cutShort = true
+			return t, nil
+		case err != nil || s.bars != nil:
 			return nil, err
 		}
 	}

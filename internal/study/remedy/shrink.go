@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // A shrinking lowers the capacities of a go for as long as it stays one.
@@ -19,8 +20,8 @@ type shrinking struct {
 	notch float64
 	// If frugal is set, a capacity whose overload takes long to play counts as too little.
 	frugal bool
-	// If forOtherSeeds is set, so does one that would be too dear to play on those.
-	forOtherSeeds bool
+	// So does one that would be too dear to test on other seeds, if onOtherSeeds says what each would cost.
+	onOtherSeeds func(report.Report) int64
 	// brief holds the plans whose overload has proved not to.
 	brief []*plan.Plan
 	// lowered, unless nil, is called whenever best has changed.
@@ -166,7 +167,7 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 		}
 	}
 	t, err := z.try(ctx, c)
-	if t.isGo() && z.forOtherSeeds && otherSeeds*workOf(t.own) > z.purse {
+	if t.isGo() && z.onOtherSeeds != nil && otherSeeds*z.onOtherSeeds(t.own) > z.purse {
 		return unplayed, nil
 	}
 	if t.isGo() {

@@ -80,7 +80,7 @@ func SizeAndTell(
 		return nil, err
 	}
 	defer s.ahead.end()
-	s.purse *= 2 // It has no other lever to pay for.
+	s.purse *= 4 // It has no other lever to pay for.
 	result := &Sizing{Run: run.Name, Seeds: run.AllSeeds(), Planned: s.harm(s.plan, s.base.own), Basis: s.base.Basis}
 	z := &sizer{shrinking: s.newShrinking(s.base), result: result, found: found}
 	if err == nil {

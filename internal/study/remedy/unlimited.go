@@ -51,6 +51,9 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 		return t, nil
 	}
 	s.hope = hope
+	if t.isGo() {
+		s.hope = t
+	}
 	if s.halfSpent() { // A mixture will add capacity to it.
 		return nil, nil
 	}
