@@ -12,7 +12,7 @@ import (
 const eventsPerResolver = 40
 
 // Each lever has a purse: the most of some work, some passes, and some rehearsals like the run's own.
-const leastPurse, passesInPurse, runsInPurse = 100_000_000, 80, 4
+const leastPurse, passesInPurse, runsInPurse = 100_000_000, 80, 3
 
 // One pull of a lever may rehearse this many resolvers in all, within these numbers of trials.
 const (
