@@ -22,21 +22,31 @@ const (
 )
 
 // effortOf is about the events that a rehearsal played, in all its lotteries.
-func effortOf(r report.Report) int64 { return inAllLotteries(r, 0) }
-
-// workOf is about all that a rehearsal computed.
-func workOf(r report.Report) int64 {
-	pass := eventsPerResolver * r.Resolvers
-	return pass + inAllLotteries(r, pass)
-}
-
-func inAllLotteries(r report.Report, pass int64) (work int64) {
+func effortOf(r report.Report) (events int64) {
 	for _, p := range r.Phases {
 		if p.Played != nil {
-			work = max(work, (pass+p.Played.Events)*int64(p.Played.Lotteries))
+			events = max(events, p.Played.Events*int64(p.Played.Lotteries))
 		}
 	}
-	return work
+	return events
+}
+
+// workOf is about all that a rehearsal computed. Only the luck of large resolvers calls for more than a few lotteries,
+// and those are then replayed in each, however small the population.
+func workOf(r report.Report) (work int64) {
+	const fewLotteries, replaysEach, mostForReplays = 8, 150, 3_000_000
+	pass := eventsPerResolver * r.Resolvers
+	for _, p := range r.Phases {
+		if p.Played == nil {
+			continue
+		}
+		each := pass + p.Played.Events
+		if p.Played.Lotteries > fewLotteries {
+			each += min(replaysEach*r.Resolvers, mostForReplays)
+		}
+		work = max(work, each*int64(p.Played.Lotteries))
+	}
+	return pass + work
 }
 
 // setBudget goes by the run as it is.

@@ -159,8 +159,9 @@ func (s *search) restsOnLuck(ctx context.Context, t *trial) (bool, error) {
 // seed cannot show that much, the worst of the others must too.
 func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err error) {
 	defer s.holdTo(nil)
+	defer func() { s.lastResort = false }()
 	found, err := s.pullFirst(ctx, l)
-	for round, last := 0, false; found != nil && err == nil; round++ {
+	for round, overdrawn := 0, false; found != nil && err == nil; round++ {
 		s.show(1, "trying other seeds")
 		if hope := found; s.hopeful && s.dear() && s.bars != nil { // With a margin for them, the seeds seldom fail.
 			s.foresee(ctx, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
@@ -173,10 +174,10 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		if found.goes >= enoughSeeds && (best == nil || found.goes >= best.goes) {
 			best = found
 		}
-		if round == mostRounds || s.dear() && round == mostDearRounds || last || best != nil && s.halfSpent() {
+		if round == mostRounds || s.dear() && round == mostDearRounds || s.lastResort || best != nil && s.halfSpent() {
 			break
 		}
-		last = s.broke() // With an empty purse, a pull still comes to its most generous go.
+		s.lastResort, overdrawn = overdrawn, s.broke()
 		if cushion := others.cushion(found.own, 0); cushion != nil && s.bars == nil {
 			s.lesson = &bar{found.own.Seed, cushion}
 		}

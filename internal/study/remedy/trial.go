@@ -72,6 +72,8 @@ type search struct {
 	// examines: those lead to a generous go.
 	bill                   *bill
 	purse, emptyAt, stopAt int64
+	// It may still hold earlier trials to new bars, which keeps its answer near the last. As a lastResort it may not.
+	lastResort bool
 	// cutShort is set once it has asked for more.
 	cutShort bool
 	progress progress
@@ -197,7 +199,8 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 	if known := s.trials[t.key]; known != nil {
 		return known, nil
 	}
-	if !s.paid[t.key] && s.left == 0 || !by.Keep && s.bill.total() >= s.stopAt {
+	spent := !by.Keep && s.bill.total() >= s.stopAt
+	if s.paid[t.key] && s.lastResort && spent || !s.paid[t.key] && (s.left == 0 || spent) {
 		s.cutShort = true
 		return nil, nil
 	}
