@@ -86,3 +86,7 @@ These are medians of three, with the worst run after them, for the cast and the 
 | `random-7103`, 184 to 202 | 5.2 (6.3) | 3.9 (4.0) | 3.1 (3.3) | 59 to 44 | 149 to 55 |
 
 The first run before was on a machine that had just started. A round costs about 4 ms there, and the pace had assumed far less. Twice as many parts as threads gained no more than the rounds that they spared.
+
+A second set of runs tried a round as three and eight times dearer again. `echoing-storm` gained up to a tenth, `recurring` lost as much, and `random-216` took up to half as much more processor time.
+
+It also tried threads that spin for 4 ms between two loops, in place of sleeping. `random-216` went from 3.3 s to 2.6, `echoing-storm` from 6.3 to 5.4, and `recurring` stayed at 3.9. That cost 25% to 65% more processor time, which other lotteries and runs want, so it was a trial only, and is in no commit.
