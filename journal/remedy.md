@@ -52,3 +52,5 @@ and then each alone.
 - Each lever first had 56 rehearsals for 500,000 resolvers. The storm then took 68 s on a busy machine, much of it to learn that no
   date helps. A lever now has 24 there, and probes dates no closer than four weeks.
 - Of two owners who would both do, the first by name was chosen, which left a margin of 59 users in the tutorial. The larger leaves 749.
+
+The limits on rehearsals are now part of [a budget of work](search-budget.md).

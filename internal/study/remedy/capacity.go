@@ -170,10 +170,7 @@ func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error)
 func (s *search) trimCapacity(ctx context.Context, ample *trial) (*trial, error) {
 	z := s.newShrinking(ample)
 	z.setNotch(widestNotch)
-	z.onOtherSeeds = effortOf
-	if s.hope != nil { // Capacity is the lesser part of it, and not worth many lotteries.
-		z.onOtherSeeds = workOf
-	}
+	z.forOtherSeeds = true
 	err := z.takeBack(ctx)
 	return z.best, err
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 // A shrinking lowers the capacities of a go for as long as it stays one.
@@ -20,8 +19,8 @@ type shrinking struct {
 	notch float64
 	// If frugal is set, a capacity whose overload takes long to play counts as too little.
 	frugal bool
-	// So does one that would be too dear to test on other seeds, if onOtherSeeds says what each would cost.
-	onOtherSeeds func(report.Report) int64
+	// If forOtherSeeds is set, so does one that would be too dear to play on those.
+	forOtherSeeds bool
 	// brief holds the plans whose overload has proved not to.
 	brief []*plan.Plan
 	// lowered, unless nil, is called whenever best has changed.
@@ -167,7 +166,7 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 		}
 	}
 	t, err := z.try(ctx, c)
-	if t.isGo() && z.onOtherSeeds != nil && otherSeeds*z.onOtherSeeds(t.own) > z.purse {
+	if t.isGo() && z.forOtherSeeds && otherSeeds*effortOf(t.own) > z.purse {
 		return unplayed, nil
 	}
 	if t.isGo() {
