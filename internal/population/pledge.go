@@ -16,6 +16,9 @@ func (r *Roster) HasMends() bool { return len(r.mends) > 0 }
 
 // Pledge returns that of a resolver, and whether any promise takes it in. It draws the resolver into room.
 func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
+	if !s.roster.HasMends() { // Then a Listing will do, which has nothing to draw from.
+		return p, false
+	}
 	d := s.drawing(i, s.Key(i))
 	mends := s.mendsFor(i, d.key)
 	if mends == 0 {
