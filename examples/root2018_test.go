@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -32,6 +33,31 @@ func TestRoot2018HasTheRealResponseSizes(t *testing.T) {
 	for step, bytes := range map[string]int64{"baseline": 1139, "publish": 1414, "switch": 1414,
 		"revoke": 1425, "remove": 1139} {
 		expect(t, "the largest response in "+step, int64(phases[step].ResponseBytes), bytes, bytes)
+	}
+}
+
+// The page says that the go comes from the users' weights, and not from the repairs.
+func TestRoot2018Decision(t *testing.T) {
+	people := string(must.Have(os.ReadFile(rootPopulation)))
+	for _, c := range []struct {
+		users, repair string
+		want          report.Decision
+	}{
+		{"7000", "1d", report.Go}, {"7000", "1000d", report.Go},
+		{"100000", "2d", report.Go}, {"100000", "7d", report.NoGo}, {"405000", "1d", report.NoGo},
+	} {
+		varied := filepath.Join(t.TempDir(), "population.yaml")
+		text := strings.NewReplacer("total: 7000,", "total: "+c.users+",", "median: 1d", "median: "+c.repair).Replace(people)
+		if err := os.WriteFile(varied, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		got := report.Go
+		for _, phase := range rehearse(t, rootPlan, varied) {
+			got = got.Worse(phase.Decision)
+		}
+		if got != c.want {
+			t.Errorf("with %s stranded users, and repairs after %s, it is %s", c.users, c.repair, got)
+		}
 	}
 }
 
@@ -80,8 +106,15 @@ func TestRoot2018CacheTurnover(t *testing.T) {
 	}
 	hour := func(x int) time.Time { return dateOf(t, "2018-10-11").Add(time.Duration(16+x) * time.Hour) }
 	phases := phasesEndingAt(t, c.moments(hour))
-	failing := func(x int) float64 { return float64(phases[hour(x).Unix()].FailingAtEnd) }
-	c.model = func(x int) float64 { return 100 * failing(x) / failing(c.width) }
+	failedBy := func(x int) (resolvers float64) {
+		for end, phase := range phases {
+			if end <= hour(x).Unix() {
+				resolvers += float64(phase.NewlyFailing)
+			}
+		}
+		return resolvers
+	}
+	c.model = func(x int) float64 { return 100 * failedBy(x) / failedBy(c.width) }
 	c.check(t)
 }
 
@@ -101,7 +134,7 @@ func TestRoot2018Queries(t *testing.T) {
 	}
 	first, usual := dateOf(t, "2018-10-01"), queries(dateOf(t, "2018-10-10"))
 	chart{
-		name: "queries", title: "Daily DNSKEY queries, in multiples of 2018-10-10", top: 80,
+		name: "queries", title: "Daily DNSKEY queries, in multiples of 2018-10-10", top: 240,
 		rows:  tableAfter(t, "## Queries"),
 		width: 181, ticks: map[int]string{10: "switch", 102: "revoke", 172: "remove"},
 		model: func(x int) float64 { return queries(first.AddDate(0, 0, x)) / usual },

@@ -35,3 +35,5 @@ steps:
   - {id: switch, at: 2018-10-11T16:00:00Z, sign: [KSK-2017]}
   - {id: revoke, at: 2019-01-11T14:00:00Z, revoke: [KSK-2010]}
   - {id: remove, at: 2019-03-22T14:00:00Z, remove: [KSK-2010]}
+
+limits: {users_failing: 0.5%, after: 72h}

@@ -11,9 +11,9 @@ import (
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -25,13 +25,13 @@ const mostShared = 64
 
 type answerer struct {
 	blobs   jobs.Blobs
-	compute service.Compute
+	compute observe.Coordinator
 	// shared holds nil for an answer that is too large.
 	shared *memo.Memo[string, []byte]
 }
 
 // AnswerFrom returns the Answerer that does the work in this process.
-func AnswerFrom(blobs jobs.Blobs, compute service.Compute) Answerer {
+func AnswerFrom(blobs jobs.Blobs, compute observe.Coordinator) Answerer {
 	return answerer{blobs, compute, memo.NewShared[string](mostShared, memo.Bytes[[]byte])}.answer
 }
 
@@ -110,6 +110,9 @@ func (a answerer) find(ctx context.Context, q Question) (_ func(io.Writer) error
 	case q.Diff != nil && len(runs) == 2:
 		diff, err := analysis.Compare(ctx, runs[0], runs[1], *q.Diff)
 		return func(w io.Writer) error { return json.NewEncoder(w).Encode(diff) }, err
+	case q.Totals != nil && len(runs) == 1:
+		totals, err := q.Totals.Compare(ctx, runs[0], a.compute)
+		return func(w io.Writer) error { return json.NewEncoder(w).Encode(totals) }, err
 	case q.Verdicts != nil && len(runs) == 1:
 		selection, err := export.Select(runs[0], *q.Verdicts)
 		return func(w io.Writer) error {

@@ -13,12 +13,13 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
 type countedBlocks struct {
-	service.Compute
+	observe.Coordinator
 	reads atomic.Int64
 }
 
@@ -26,12 +27,12 @@ func (c *countedBlocks) Blocks(
 	ctx context.Context, inputs journal.Inputs, phase int, digest string, shares []string,
 ) ([][]byte, error) {
 	c.reads.Add(1)
-	return c.Compute.Blocks(ctx, inputs, phase, digest, shares)
+	return c.Coordinator.Blocks(ctx, inputs, phase, digest, shares)
 }
 
 func TestReadersShareAnAnswerUntilTheRunChanges(t *testing.T) {
 	cluster, _ := mounted()
-	compute, mux := &countedBlocks{Compute: cluster.Coordinator()}, wire.NewMux()
+	compute, mux := &countedBlocks{Coordinator: cluster.Coordinator()}, wire.NewMux()
 	api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, compute))
 	read := func(mux *wire.Mux, path string) string {
 		got := ask(mux, pki.Viewer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))

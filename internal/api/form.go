@@ -63,7 +63,7 @@ func formAsJSON(form *multipart.Reader, request reflect.Type) ([]byte, error) {
 // that does not fit stays a string, and the decoder then says what is wrong.
 func formValue(request reflect.Type, name, file string, value []byte) any {
 	switch name {
-	case "plan", "population", "update", "retract":
+	case "plan", "population", "update", "retract", "totals":
 		if file != "" {
 			return service.File{Name: file, Data: value}
 		}

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -27,6 +28,7 @@ type Question struct {
 	Owners   *analysis.OwnersQuery `json:"owners,omitempty"`
 	Diff     *analysis.DiffQuery   `json:"diff,omitempty"`
 	Verdicts *export.Filter        `json:"verdicts,omitempty"`
+	Totals   *observe.Published    `json:"totals,omitempty"`
 	// Resolver names one to explain.
 	Resolver string        `json:"resolver,omitempty"`
 	Format   export.Format `json:"format"`
@@ -61,6 +63,7 @@ func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
 	mount("diff/{other}", summaries, aboutChanges)
 	mount("verdicts", downloads, aboutVerdicts)
 	handle(mux, "GET /v1/runs/{run}/explain", wire.Allow(pki.People()...), explain(s, ask), "resolver")
+	mountTotals(mux, s, ask)
 }
 
 // questionLines keeps downloads, which last as long as their clients like, from holding up the other questions.

@@ -20,7 +20,7 @@ import (
 func (a *app) observeCommand() *cobra.Command {
 	var given observe.Signals
 	var captures captureFlags
-	var html, note string
+	var html, note, totals string
 	var all, save bool
 	cmd := &cobra.Command{
 		Use:   "observe RUN FILE...",
@@ -35,10 +35,17 @@ A file may also be a capture, as for "rollcall import traffic". Each site's real
 compared with the simulated ones too. A capture that is not given by --site stands for the whole root.
 
 --save enters the finding in the run's journal. While saved signals lag the forecast by more than
-chance, an irreversible step of a real rollover needs --reason.`,
+chance, an irreversible step of a real rollover needs --reason.
+
+--totals takes published shares in place of logs, and saves nothing. Its rows have the columns
+date,key,unit,with,of, and the unit is sources (RFC 8145) or users (RFC 8509).`,
 		Example: `  rollcall observe first 2027-04-*.dat
-  rollcall observe first signals.dat --key 20326=K1 --key 38696=K2 --html first.html`,
-		Args: func(_ *cobra.Command, args []string) error {
+  rollcall observe first signals.dat --key 20326=K1 --key 38696=K2 --html first.html
+  rollcall observe first --totals published.csv`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("totals") {
+				return onlyTotals(cmd, args)
+			}
 			if len(args) == 0 || len(args)+len(captures.sites) < 2 {
 				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
 			}
@@ -48,6 +55,9 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("totals") {
+				return a.observeTotals(cmd, args[0], totals, given.Tags, all)
+			}
 			if err := a.readSignals(cmd.Context(), args[1:], captures, &given); err != nil {
 				return err
 			}
@@ -78,6 +88,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 	}
 	captures.addTo(cmd)
 	addKeyFlag(cmd, &given.Tags)
+	cmd.Flags().StringVar(&totals, "totals", "", "compare the published shares in this `FILE`, in place of logs")
 	cmd.Flags().BoolVar(&save, "save", false, "enter the finding in the run's journal")
 	cmd.Flags().StringVar(&note, "note", "", "with --save, keep this `TEXT` in the journal")
 	cmd.Flags().BoolVar(&all, "all", false, "list every day and every contradiction")
@@ -116,14 +127,8 @@ func (a *app) compareSignals(
 
 func (a *app) compareOnce(
 	ctx context.Context, svc service.Service, run journal.Run, o observation,
-) (_ *observe.Comparison, err error) {
-	if run.Pending() {
-		run, err = a.await(ctx, svc, run, patience(ctx))
-		if err != nil && (!errors.Is(err, service.ErrStalled) || run.Reported() == 0) {
-			return nil, err
-		}
-	}
-	opened, err := records.Open(ctx, svc, run)
+) (*observe.Comparison, error) {
+	opened, err := a.openReported(ctx, svc, run)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +140,17 @@ func (a *app) compareOnce(
 		return result, err
 	}
 	return result, a.saveSignals(ctx, svc, result, o.note)
+}
+
+// openReported waits for the reports that are being computed.
+func (a *app) openReported(ctx context.Context, svc service.Service, run journal.Run) (_ *records.Run, err error) {
+	if run.Pending() {
+		run, err = a.await(ctx, svc, run, patience(ctx))
+		if err != nil && (!errors.Is(err, service.ErrStalled) || run.Reported() == 0) {
+			return nil, err
+		}
+	}
+	return records.Open(ctx, svc, run)
 }
 
 func (a *app) saveSignals(ctx context.Context, svc service.Service, result *observe.Comparison, note string) error {

@@ -90,7 +90,7 @@ func asInventory(document Document, name string) []population.Source {
 	if !present(document) {
 		return nil
 	}
-	file, _ := asFile(document, name)
+	file, _ := AsFile(document, name)
 	return []population.Source{population.Source(file)}
 }
 

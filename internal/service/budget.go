@@ -94,7 +94,7 @@ func takesRoom(document Document, estimate func([]byte) int64) bool {
 	if len(document) <= smallDocumentBytes || len(document) > largestTree {
 		return len(document) > largestTree
 	}
-	_, isFile := asFile(document, "")
+	_, isFile := AsFile(document, "")
 	return isFile || estimate(document) > smallTreeBytes
 }
 

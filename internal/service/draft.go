@@ -46,7 +46,7 @@ func (l *Local) readDraft(ctx context.Context, planDocument, populationDocument 
 
 func parseDraft(ctx context.Context, planDocument, populationDocument Document) (d draft, err error) {
 	if present(planDocument) {
-		file, _ := asFile(planDocument, "plan")
+		file, _ := AsFile(planDocument, "plan")
 		if err := memory.Room(ctx, input.LoadedBytes(file.Data)); err != nil {
 			return d, err
 		}
@@ -58,7 +58,7 @@ func parseDraft(ctx context.Context, planDocument, populationDocument Document) 
 	if !present(populationDocument) {
 		return d, nil
 	}
-	file, isFile := asFile(populationDocument, "population.yaml")
+	file, isFile := AsFile(populationDocument, "population.yaml")
 	if !isFile {
 		if err := memory.Room(ctx, input.DecodedBytes(file.Data)); err != nil {
 			return d, err
@@ -82,9 +82,9 @@ func parseDraft(ctx context.Context, planDocument, populationDocument Document) 
 
 func present(document Document) bool { return len(document) > 0 && string(document) != "null" }
 
-// asFile unwraps a document that is text or a File. Any other is returned as it is.
+// AsFile unwraps a document that is text or a File. Any other is returned as it is.
 // The data is never nil, which a reader might take as a request to open the name.
-func asFile(document Document, name string) (file File, wrapped bool) {
+func AsFile(document Document, name string) (file File, wrapped bool) {
 	var text string
 	if json.Unmarshal(document, &text) == nil {
 		return File{name, append([]byte{}, text...)}, true

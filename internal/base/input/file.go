@@ -31,6 +31,11 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 		return nil, Unreadable(path, err)
 	}
 	defer file.Close()
+	return ReadText(path, file, limit)
+}
+
+// ReadText is ReadFile for one that is open.
+func ReadText(path string, file io.Reader, limit int64) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(Text(file), limit+1))
 	if err != nil {
 		return nil, Unreadable(path, err)

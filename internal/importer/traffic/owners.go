@@ -1,10 +1,6 @@
 package traffic
 
 import (
-	"bytes"
-	"encoding/csv"
-	"errors"
-	"io"
 	"net/netip"
 	"slices"
 	"sort"
@@ -14,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/table"
 )
 
 // Owners is a table of prefixes. A nil one is empty.
@@ -56,95 +53,32 @@ func ReadOwners(path string) (*Owners, error) {
 
 // ParseOwners is ReadOwners for text in memory. The name is only for messages.
 func ParseOwners(name string, text []byte) (*Owners, error) {
-	if !bytes.Contains(text, []byte("\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
-	table := findHeadings(text)
-	if table == nil {
-		return nil, fault.BadInputf(`no row of headings with the columns "prefix" and "owner"`).At(name, 1).
-			WithFix("start the file with prefix,owner, and go on like 192.0.2.0/24,Campus")
+	format := table.Format{
+		Headings: []string{"prefix", "owner"}, Example: "192.0.2.0/24,Campus",
+		IsData: func(cell string) bool { return parsePrefix(cell).IsValid() },
 	}
 	o := &Owners{}
-	for {
-		record, err := table.Read()
-		if errors.Is(err, io.EOF) {
-			return o, o.arrange(name)
-		}
-		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, fault.BadInputf("not valid CSV: %v", syntax.Err).At(name, syntax.StartLine)
-		}
-		line, _ := table.FieldPos(0)
-		entry, problem := table.entry(record)
-		if problem != nil {
-			return nil, problem.At(name, line)
-		}
-		if entry.IsValid() {
-			entry.line = line
-			o.entries = append(o.entries, entry)
-		}
+	if err := format.Read(name, text, o.add); err != nil {
+		return nil, err
 	}
+	return o, o.arrange(name)
 }
 
-// An ownerTable is a file after its headings.
-type ownerTable struct {
-	*csv.Reader
-	prefix, owner, columns int
-}
-
-func isHeading(name string) func(string) bool {
-	return func(cell string) bool { return strings.EqualFold(strings.Trim(cell, " \t\u00a0\ufeff"), name) }
-}
-
-// findHeadings passes over a title, but not over a prefix. It returns nil if there are none.
-func findHeadings(text []byte) *ownerTable {
-	const mostTitleRows = 20
-	isPrefix := func(cell string) bool { return parsePrefix(strings.TrimSpace(cell)).IsValid() }
-	for _, separator := range ",;\t|" {
-		r := csv.NewReader(bytes.NewReader(text))
-		r.Comma, r.FieldsPerRecord = separator, -1
-		r.TrimLeadingSpace = separator != '\t'
-		for range mostTitleRows {
-			row, _ := r.Read() // A title need not be CSV.
-			prefix, owner := slices.IndexFunc(row, isHeading("prefix")), slices.IndexFunc(row, isHeading("owner"))
-			if prefix >= 0 && owner >= 0 {
-				return &ownerTable{r, prefix, owner, len(row)}
-			} else if slices.ContainsFunc(row, isPrefix) {
-				break
-			}
-		}
-	}
-	return nil
-}
-
-// entry returns no prefix for an empty row, or for headings that are repeated.
-func (t *ownerTable) entry(record []string) (owned, *fault.Error) {
-	for i := range record {
-		record[i] = strings.TrimSpace(record[i])
-	}
-	if strings.Join(record, "") == "" {
-		return owned{}, nil
-	}
-	if len(record) <= max(t.prefix, t.owner) || strings.Join(record[min(t.columns, len(record)):], "") != "" {
-		return owned{}, fault.BadInputf("the row has %s, and there are %d headings",
-			display.Plural(len(record), "cell"), t.columns).
-			WithFix("give a prefix and an owner, with quotes around a cell that holds %q", t.Comma)
-	}
-	text, owner := record[t.prefix], record[t.owner]
-	switch prefix := parsePrefix(text); {
-	case isHeading("prefix")(text):
-		return owned{}, nil
+func (o *Owners) add(line int, cells []string) error {
+	prefix, owner := parsePrefix(cells[0]), cells[1]
+	switch {
 	case !prefix.IsValid():
-		return owned{}, fault.BadInputf("%s is not a prefix", input.Quote(text)).
+		return fault.BadInputf("%s is not a prefix", input.Quote(cells[0])).
 			WithFix("write it like 192.0.2.0/24 or 2001:db8::/32")
 	case !utf8.ValidString(owner) || display.HasCommand(owner) || strings.Contains(owner, "\n"):
-		return owned{}, fault.BadInputf("the owner %s is not one line of text", input.Quote(owner)).
+		return fault.BadInputf("the owner %s is not one line of text", input.Quote(owner)).
 			WithFix("save the file as UTF-8, and look for a stray quote")
 	case display.IsFormula(owner):
-		return owned{}, fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(owner)).
+		return fault.BadInputf("a spreadsheet would take %s for a formula", input.Quote(owner)).
 			WithFix("choose another owner")
-	default:
-		return owned{Prefix: prefix, owner: owner}, nil
 	}
+	o.entries = append(o.entries, owned{Prefix: prefix, owner: owner, line: line})
+	return nil
 }
 
 // parsePrefix also takes a single address. What it returns for other text is not valid.

@@ -40,24 +40,35 @@ func (r *Reviewer) forecast(ctx context.Context, run *records.Run, window keyset
 	if found && kept.inputs == run.Inputs {
 		return kept.Forecast, nil
 	}
-	var err error
-	shares := make([]engine.Shares, len(wanted.shares))
-	for phase := 0; err == nil && phase < len(shares); phase++ {
-		shares[phase], err = service.FetchShares(ctx, r.node, r.node, run.Run, phase)
-	}
+	shares, err := sharesAt(ctx, r.node, run)
 	if err == nil && found {
 		wanted.Forecast, err = r.revised(ctx, kept, run, shares)
 	}
 	if err == nil && wanted.Forecast == nil {
-		wanted.Forecast, err = run.Job.Holdings(ctx, shares, window,
-			func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-				return r.node.Round(ctx, run.Inputs, task)
-			})
+		wanted.Forecast, err = run.Job.Holdings(ctx, shares, window, roundAt(r.node, run))
 	}
 	if err == nil {
 		r.forecasts.Replace(run.Name, wanted)
 	}
 	return wanted.Forecast, err
+}
+
+// sharesAt is run.Shares at a coordinator.
+func sharesAt(ctx context.Context, node Coordinator, run *records.Run) (_ []engine.Shares, err error) {
+	shares := make([]engine.Shares, run.FirstUnsealed())
+	for phase := 0; err == nil && phase < len(shares); phase++ {
+		shares[phase], err = service.FetchShares(ctx, node, node, run.Run, phase)
+	}
+	return shares, err
+}
+
+type round func(context.Context, *engine.Task) (*engine.Result, error)
+
+// roundAt has a coordinator's workers do a run's tasks.
+func roundAt(node Coordinator, run *records.Run) round {
+	return func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		return node.Round(ctx, run.Inputs, task)
+	}
 }
 
 // revised returns nil if that cannot be done, or is not worth it.
