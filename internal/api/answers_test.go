@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,9 +12,12 @@ import (
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -74,5 +78,23 @@ func TestReadersShareAnAnswerUntilTheRunChanges(t *testing.T) {
 	memo.Shared.Resize(room)
 	if again := read(mux, owners); large == want || again != large {
 		t.Errorf("a new run of the name gave %s, and then %s", large, again)
+	}
+}
+
+func TestACoordinatorKnowsWhoseSignalsLackAKey(t *testing.T) {
+	cluster, mux := mounted()
+	ctx, request := t.Context(), rehearsal("first")
+	request.Plan = servicetest.Text(servicetest.Plan + "limits: {users_failing: 50%}")
+	must.Have(cluster.Rehearse(ctx, request))
+	run := must.Have(records.Open(ctx, cluster, cluster.Compute(t, "first")))
+	log := must.Have(signals.Parse("log", strings.NewReader("2027-05-20 modern-1 1,2\n2027-05-20 modern-2 1\n")))
+	given := observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}, SaveIn: cluster}
+	if saved := must.Have(must.Have(observe.Compare(ctx, run, given)).Save(ctx, cluster, "")); saved.Signals.Lags() {
+		t.Fatal("one small resolver has made a lag")
+	}
+	got := ask(mux, pki.Viewer, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/runs/first/owners", nil))
+	const want = `"owner":"isp","status":"contradicted","concerned":{"resolvers":1,`
+	if !strings.Contains(got.Body.String(), want) {
+		t.Errorf("status %d with %s, want %s", got.Code, got.Body, want)
 	}
 }

@@ -107,6 +107,9 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 		return Question{}, err
 	}
 	chosen, err := records.Choose(r.Context(), s, run, seed)
+	if err == nil {
+		chosen.Summary, err = chosen.SummaryIn(r.Context(), s)
+	}
 	return Question{Runs: []records.Choice{chosen}, Owners: &asked, Format: export.JSON}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +30,8 @@ type ownersView struct {
 }
 
 type rankingKey struct {
-	head string
+	// whole is the head of the run that was asked for, which has the signals of all its seeds.
+	whole, head string
 	// saved can change without the head, in a seed's run.
 	saved int
 	asked analysis.OwnersQuery
@@ -43,9 +45,9 @@ func (p *pages) owners(ctx context.Context, v *view, query request) (page, error
 		return page{}, err
 	}
 	rank := func(run journal.Run) (*analysis.Owners, error) {
-		return p.rankings.Get(rankingKey{run.Head, run.Saved, asked}, func() (*analysis.Owners, error) {
+		return p.rankings.Get(rankingKey{v.Run.Head, run.Head, run.Saved, asked}, func() (*analysis.Owners, error) {
 			p.svc.fetchAhead(ctx, run, asked.Phase, nil)
-			return rankOwners(ctx, p.svc, run, asked)
+			return v.rankOwners(ctx, p.svc, run, asked)
 		})
 	}
 	ranking, err := rank(v.Shown)
@@ -71,14 +73,14 @@ func firstOwners(ranking *analysis.Owners) string {
 	return "The most harm is done by: " + strings.Join(names, ", ") + "."
 }
 
-// rankOwners returns nil while no report is complete.
-func rankOwners(
+// rankOwners takes the run of one of the view's seeds. It returns nil while no report is complete.
+func (v *view) rankOwners(
 	ctx context.Context, svc service.Service, run journal.Run, asked analysis.OwnersQuery,
 ) (*analysis.Owners, error) {
 	if run.FirstUnsealed() == 0 {
 		return nil, nil
 	}
-	opened, err := records.Open(ctx, svc, run)
+	opened, err := records.OpenOnSeed(ctx, svc, v.Run, strconv.FormatUint(run.Seed, 10))
 	if err != nil {
 		return nil, err
 	}

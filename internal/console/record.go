@@ -114,7 +114,7 @@ func (r *record) addOwners(ctx context.Context, svc service.Service) error {
 
 // addRanking ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addRanking(ctx context.Context, svc service.Service, v *view) error {
-	ranking, err := rankOwners(ctx, svc, v.Shown, analysis.OwnersQuery{})
+	ranking, err := v.rankOwners(ctx, svc, v.Shown, analysis.OwnersQuery{})
 	r.Owners = append(r.Owners, v.owners(ranking, analysis.OwnersQuery{}, pager{size: ownersInRecord}))
 	if ranking == nil {
 		return err

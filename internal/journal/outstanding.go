@@ -27,16 +27,25 @@ func (r Run) OverdueAt(now time.Time) (overdue []report.Overdue) {
 	return overdue
 }
 
-// Contradicting returns the ids of the resolvers that saved findings name for lacking a key against their forecast,
-// and of which there is no later news.
-func (r Run) Contradicting() (ids []string) {
-	for _, lack := range r.Lacks {
-		ids = append(ids, lack.ID)
-	}
+// NamedLacks returns those that saved findings name, and of which no later finding has news.
+func (r Run) NamedLacks() []report.Lack {
+	lacks := slices.Clone(r.Lacks)
 	if r.Signals.Lags() {
 		for _, lag := range r.Signals.Each() {
-			ids = append(ids, lag.Awaited...)
+			for _, id := range lag.Awaited {
+				lacks = append(lacks, report.Lack{ID: id, Day: lag.Day})
+			}
 		}
 	}
-	return ids
+	return lacks
+}
+
+// LastSummary returns the newest one of the lacks against a forecast, or the zero SavedLog.
+func (h History) LastSummary() (last SavedLog) {
+	for _, log := range h.Logs() {
+		if log.Covers > 0 && !log.AnyForecast && !log.Day.Before(last.Day) {
+			last = log
+		}
+	}
+	return last
 }

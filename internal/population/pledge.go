@@ -35,3 +35,18 @@ func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
 	}
 	return p, len(promises) > 0
 }
+
+// ObservedAt returns when the resolver was last observed, whichever candidate it is, or else keyset.Always.
+func (r *Resolver) ObservedAt() int64 {
+	at := keyset.Always
+	for k := range r.Behaviours {
+		b := &r.Behaviours[k]
+		if !b.Observed {
+			return keyset.Always
+		}
+		if k == 0 || b.ObservedAt < at {
+			at = b.ObservedAt
+		}
+	}
+	return at
+}

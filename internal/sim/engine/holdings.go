@@ -57,7 +57,7 @@ func (h *holdingsIn) replay(t *thread, shard *population.Shard) (_ *holdings.Tab
 			text = course.Append(text)
 		}
 		b.Rows[i] = holdings.Row{
-			ID: id, Plain: population.PlainID(id) == id, Users: t.drawn.Users, ObservedAt: observedAt(&t.drawn),
+			ID: id, Plain: population.PlainID(id) == id, Users: t.drawn.Users, ObservedAt: t.drawn.ObservedAt(),
 			Life: b.LifeNumber(holdings.Life(text)),
 		}
 		b.Rows[i].Route, err = t.routeNumber(&b, routes)
@@ -81,20 +81,6 @@ func begin(c *holdings.Course, b *population.Behaviour) {
 	for i := range b.Mends {
 		follow(b.Mends[i].At, &b.Mends[i].Then)
 	}
-}
-
-func observedAt(r *population.Resolver) int64 {
-	at := keyset.Always
-	for k := range r.Behaviours {
-		b := &r.Behaviours[k]
-		if !b.Observed {
-			return keyset.Always
-		}
-		if k == 0 || b.ObservedAt < at {
-			at = b.ObservedAt
-		}
-	}
-	return at
 }
 
 // routeNumber returns that of the resolver at hand. Known has those so far, by the caches' indexes counted from one.

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -114,13 +115,10 @@ func (r *ranking) giveStatuses(ctx context.Context, owners []*Owner) ([]*Owner, 
 }
 
 func (r *ranking) standings(ctx context.Context) (_ standings, err error) {
-	f, roster := follower{ranking: r, phases: r.phases, signalled: map[int]bool{}}, r.run.Job.Roster()
-	for _, id := range r.run.Whole.Contradicting() {
-		index, found, err := roster.Find(id)
-		if err != nil {
-			return nil, err
-		}
-		f.signalled[index] = f.signalled[index] || found
+	f, roster := follower{ranking: r, phases: r.phases}, r.run.Job.Roster()
+	f.signalled, err = observe.Lacking(ctx, r.run)
+	if err != nil {
+		return nil, err
 	}
 	all := standings{}
 	if !roster.HasMends() && len(f.signalled) == 0 {

@@ -154,18 +154,25 @@ func (c *comparing) nameKeys(names importer.KeyNames) error {
 	if err := names.CheckCounts(c.log); err != nil {
 		return err
 	}
-	tags := importer.CommonFirst(c.log.Holders())
+	if err := c.findKeys(names); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(c.keyOf)), func(key keyset.Keys) bool { return key != 0 }) {
+		return names.NoneNamed(importer.CommonFirst(c.log.Holders()))
+	}
+	return nil
+}
+
+// findKeys is nameKeys for a log that need not have any key of the plan.
+func (c *comparing) findKeys(names importer.KeyNames) error {
 	c.keyOf = map[uint16]keyset.Keys{}
-	for _, tag := range tags {
+	for _, tag := range importer.CommonFirst(c.log.Holders()) {
 		name, err := names.OfTag(tag)
 		if err != nil {
 			return err
 		}
 		c.keyOf[tag] = c.timeline.Named(name)
 		c.known |= c.keyOf[tag]
-	}
-	if c.known == 0 {
-		return names.NoneNamed(tags)
 	}
 	// That nobody signals a key is news too, if we would have recognised it.
 	for name, key := range names.Plan.Keys {

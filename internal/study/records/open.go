@@ -65,3 +65,9 @@ func (c Choice) With(job *engine.Job, blobs jobs.Blobs, compute service.Compute)
 	}
 	return &Run{Choice: c, Job: job, blocks: blocks, blobs: blobs}
 }
+
+// LastSummary is SummaryIn the run's own journal. It also returns where to fetch that.
+func (r *Run) LastSummary(ctx context.Context) (journal.SavedLog, jobs.Blobs, error) {
+	summary, err := r.SummaryIn(ctx, r.service)
+	return summary, r.blobs, err
+}

@@ -58,6 +58,8 @@ type Choice struct {
 	// Run holds the records. It may be a twin of Whole, which is the run that was asked for.
 	journal.Run `json:"run"`
 	Whole       journal.Run `json:"whole"`
+	// Summary is set for a coordinator that needs Run.LastSummary, since it has no journal.
+	Summary journal.SavedLog `json:"summary,omitzero"`
 }
 
 // Choose takes a seed as OnSeed does.
@@ -68,9 +70,18 @@ func Choose(ctx context.Context, svc service.Service, run journal.Run, seed stri
 	}
 	twin, err := OnSeed(ctx, svc, whole, seed)
 	if err != nil || twin.Name == whole.Name {
-		return Choice{whole, whole}, err
+		return Choice{Run: whole, Whole: whole}, err
 	}
-	return Choice{twin.Following(whole), whole}, nil
+	return Choice{Run: twin.Following(whole), Whole: whole}, nil
+}
+
+// SummaryIn returns the last summary of the lacks in the run's saved logs, or the zero SavedLog.
+func (c *Choice) SummaryIn(ctx context.Context, svc service.Service) (journal.SavedLog, error) {
+	if svc == nil || c.Whole.Signals == nil {
+		return c.Summary, nil
+	}
+	history, err := svc.Journal(ctx, c.Whole.Name)
+	return history.LastSummary(), err
 }
 
 // ChoosePair puts two runs on one seed, so that their resolvers have the same draws. Unless a number is given, that is
