@@ -12,7 +12,7 @@
 - **Draws are a sweep of their own,** named after their files and what was drawn. A grid's sweep gathers every variant that was ever tried on those files, which would spoil a share. The board's page finds the draws by the first part of that name.
 - **The console shows no share until all draws are decided.** The quick ones are mostly those without overload.
 - **The mildest draw is the one that is least over its limit.** The nearest to the stated guesses would need a distance between days and shares, and a guess may be a distribution.
-- `--screen` is refused, since the percentiles would lack the harm of overload.
+- `--screen` is refused, since the percentiles would lack the harm of overload. So is `--phase`: see [what draws hid](bugs/draws-hid-their-ranges.md).
 
 ## Checks
 

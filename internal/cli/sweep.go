@@ -143,7 +143,9 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if o.draws > 0 {
 		draws := sweep.SumDraws(outcomes)
 		document["draws"] = draws
-		return a.printSweep(o, outcomes, document, func(s *screen) { a.drawDraws(s, draws, outcomes, &o.runner) })
+		return a.printSweep(o, outcomes, document, func(s *screen) {
+			a.drawDraws(s, variants[0].Premise(), draws, outcomes, &o.runner)
+		})
 	}
 	return a.printSweep(o, outcomes, document, func(s *screen) {
 		if len(outcomes) == 1 {
@@ -165,6 +167,8 @@ func (o *sweepOptions) variants(base *sweep.Base, drawn bool) ([]*sweep.Variant,
 	case o.screen:
 		return nil, fault.BadInputf("draws count the harm of overload, which a screen leaves out").
 			WithFix("leave out --screen")
+	case o.runner.Phase != "":
+		return nil, fault.BadInputf("a draw is judged by all its phases").WithFix("leave out --phase")
 	}
 	variants, err := base.Draw(o.grid, o.draws, o.runner.Seeds)
 	o.runner.Name = base.DrawsName(variants, o.runner.Seeds)

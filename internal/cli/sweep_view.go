@@ -104,10 +104,12 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	drawPremises(s, sweep.Premises(outcomes...))
 }
 
-func (a *app) drawDraws(s *screen, draws sweep.Draws, outcomes []*sweep.Outcome, runner *sweep.Runner) {
+func (a *app) drawDraws(
+	s *screen, premise string, draws sweep.Draws, outcomes []*sweep.Outcome, runner *sweep.Runner,
+) {
 	share := fmt.Sprintf("%d%% go", 100*draws.Go/draws.Count)
 	s.line(strong(share), " on ", display.Plural(len(runner.Seeds), "seed"))
-	s.textf("%s.", draws.Chances)
+	s.textf("%s, %s.", premise, draws.Chances)
 	s.textf("Users failing or unknown when a run is nearest to a limit, or farthest over: %s in the median draw, "+
 		"and %s at the 95th percentile.", display.Count(draws.MedianUsers), display.Count(draws.HighUsers))
 	next := []suggestion{try("when you are done with its runs", "delete", runner.Name)}

@@ -58,9 +58,7 @@ func (b brief) Assumptions() []string {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
 	}
 	for _, d := range b.draws {
-		ranges := strings.NewReplacer(" ", ", ", "=", " from ", "..", " to ").Replace(d.Ranges)
-		all = append(all, fmt.Sprintf("Several guesses could be wrong at once. With each drawn at random (%s), %s.",
-			ranges, d.Chances))
+		all = append(all, fmt.Sprintf("Several guesses could be wrong at once. %s, %s.", d.Premise, d.Chances))
 	}
 	for _, a := range slices.Backward(b.Report.Amendments) {
 		all = append(all, fmt.Sprintf("On %s, %s %s", display.Time(a.At), a.Actor, a.Summary()))

@@ -15,7 +15,7 @@ import (
 
 // draws is a sweep that drew its variants.
 type draws struct {
-	Ranges string
+	Premise string
 	// Chances is nil until every draw is decided. The quickest would give too good a share.
 	Chances *sweep.Chances
 }
@@ -25,7 +25,7 @@ func (s *sweepView) Draws() *draws {
 	if len(s.Variants) == 0 || s.Variants[0].Drawn == 0 {
 		return nil
 	}
-	d, chances := &draws{Ranges: s.Variants[0].Ranges}, new(sweep.Chances)
+	d, chances := &draws{Premise: sweep.Premise(s.Variants[0].Ranges)}, new(sweep.Chances)
 	isOpen := func(run journal.Run) bool { return !run.Complete() || run.Alarm != "" || run.Model != jobs.Model }
 	isNoGo := func(run journal.Run) bool { return run.Ruling().Decision != report.Go }
 	for _, v := range s.Variants {
@@ -44,7 +44,7 @@ func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
 	for _, v := range s.Variants {
 		standing := v.Standing()
 		lane := slices.Index(decisionLanes, standing.Text)
-		for _, place := range sweep.Places(v.Ranges, v.Settings) {
+		for _, place := range sweep.Places(v.Variant) {
 			i := slices.IndexFunc(charts, func(c *chart.Chart) bool { return c.Title == place.Name })
 			if i < 0 {
 				i, charts = len(charts), append(charts, &chart.Chart{

@@ -30,9 +30,11 @@ type Variant struct {
 	// Variants and Seeds count those that were asked for together with this run.
 	Variants int `json:"variants"`
 	Seeds    int `json:"seeds"`
-	// Drawn counts how often it was drawn from the Ranges, which are worded like Settings, if its sweep draws.
+	// Drawn counts how often it was drawn from the Ranges, one NAME=VALUES to a line, if its sweep draws.
+	// Places says how far along each it lies, in thousandths.
 	Drawn  int    `json:"drawn,omitempty"`
 	Ranges string `json:"ranges,omitempty"`
+	Places string `json:"places,omitempty"`
 }
 
 // Past counts the steps that have really been performed: by the run, or by the real rollover of which it is a trial.
@@ -53,7 +55,7 @@ func (r Register) checkOrigin() error {
 	}
 	return cmp.Or(checkLength("origin", r.Origin.Run+r.Variant.Of, 2*MaxNameBytes),
 		checkLength("list of settings", r.Variant.Settings, MaxNoteBytes),
-		checkLength("list of ranges", r.Variant.Ranges, MaxNoteBytes))
+		checkLength("list of ranges", r.Variant.Ranges+r.Variant.Places, MaxNoteBytes))
 }
 
 // label notes what the run stands for in the sweep that asks for it, and reports whether that is news.

@@ -38,14 +38,6 @@ func (a Axis) choice(i int64) string {
 	return a.span.format(a.span.low + i*a.span.fine)
 }
 
-func (a Axis) indexOf(value string) int64 {
-	if a.span == nil {
-		return int64(slices.Index(a.Values, value))
-	}
-	n, _ := a.span.parse(value) // It has formatted it.
-	return (n - a.span.low) / a.span.fine
-}
-
 // ParseAxis reads NAME=VALUES. The values are separated by commas, and each may be a range LOW..HIGH/STRIDE.
 func ParseAxis(text string) (Axis, error) {
 	name, list, ok := strings.Cut(text, "=")
@@ -61,7 +53,7 @@ func ParseAxis(text string) (Axis, error) {
 		}
 	}
 	var err error
-	axis.text = strings.ReplaceAll(list, " ", "")
+	axis.text = strings.Join(strings.Fields(list), " ")
 	if strings.Contains(list, "..") && !strings.Contains(list, ",") {
 		axis.span, err = parseSpan(strings.TrimSpace(list))
 		if err != nil || axis.span.isTooLong() {
@@ -130,6 +122,7 @@ var timeStrides = []string{"1d", "1h", "1m", "1s"}
 
 var scales = []scale{
 	{input.ParseInt, input.ParseInt, func(n int64) string { return strconv.FormatInt(n, 10) }, []string{"1"}},
+	{parseDecimal, parseDecimal, formatDecimal, []string{"0.01", "0.001", "0.0001", "0.00001", "0.000001"}},
 	{input.ParseShare, input.ParseShare, input.FormatShare, []string{"1%", "0.1%", "0.01%", "0.001%", "0.0001%"}},
 	{parseShift, input.ParseDuration, formatShift, timeStrides},
 	{input.ParseDuration, input.ParseDuration, input.FormatDuration, timeStrides},
@@ -167,16 +160,22 @@ func (s *span) isTooLong() bool { return (s.high-s.low)/s.stride >= MaxRehearsal
 
 func parseSpan(item string) (*span, error) {
 	const fewestFine, widest = 20, 1 << 53
+	const badStride = "its stride is not a positive value of the same kind"
 	notRange := func(cause string) error {
 		return fault.BadInputf("%s is not a range: %s", input.Quote(item), cause).
 			WithFix("write LOW..HIGH/STRIDE, like 1%%..5%%/2%%, +0d..+90d/30d or 2028-07-01..2028-10-01/14d")
 	}
 	lowText, rest, _ := strings.Cut(item, "..")
 	highText, strideText, hasStride := strings.Cut(rest, "/")
+	cause := "its ends are not two numbers, shares, durations or dates"
 	for _, s := range scales {
 		low, lowErr := s.parse(lowText)
 		high, highErr := s.parse(highText)
 		if lowErr != nil || highErr != nil {
+			continue
+		}
+		if _, err := s.parseStride(strideText); hasStride && err != nil {
+			cause = badStride // A later scale may read all three.
 			continue
 		}
 		if high < low {
@@ -193,7 +192,7 @@ func parseSpan(item string) (*span, error) {
 		for _, text := range strides {
 			stride, err := s.parseStride(text)
 			if err != nil || stride <= 0 {
-				return nil, notRange("its stride is not a positive value of the same kind")
+				return nil, notRange(badStride)
 			}
 			found.stride, found.fine = cmp.Or(found.stride, stride), stride
 			if (high-low)/stride >= fewestFine {
@@ -202,7 +201,13 @@ func parseSpan(item string) (*span, error) {
 		}
 		return found, nil
 	}
-	return nil, notRange("its ends are not two whole numbers, shares, durations or dates")
+	return nil, notRange(cause)
+}
+
+func parseDecimal(text string) (int64, error) { return input.ParseDecimal(text, input.Whole) }
+
+func formatDecimal(n int64) string {
+	return strconv.FormatFloat(float64(n)/float64(input.Whole), 'f', -1, 64)
 }
 
 // parseShift reads a duration with a sign, which moves a date. Zero needs no sign.

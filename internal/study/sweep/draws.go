@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
 )
 
@@ -19,6 +21,9 @@ import (
 // in an order that follows from the seed: a Latin hypercube.
 
 var purposeOrder, purposeWithin = draw.NewPurpose("sweep.order"), draw.NewPurpose("sweep.within")
+
+// placeSteps is that of a range's high end, in a journal.Variant's Places.
+const placeSteps = 1000
 
 // Draw makes and checks the distinct variants among so many draws of a grid's axes.
 func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
@@ -32,16 +37,23 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 	case !slices.ContainsFunc(axes, func(a Axis) bool { return a.choices() > 1 }):
 		return nil, fault.BadInputf("there is no range to draw from").WithFix("add --vary PATH=LOW..HIGH")
 	}
-	combinations, ranges := make([][]Setting, count), make([]Setting, len(axes))
-	for i, axis := range axes {
-		ranges[i] = Setting{axis.Name, axis.text}
-		for n, value := range axis.draw(count, seeds[0]) {
-			combinations[n] = append(combinations[n], Setting{axis.Name, value})
+	combinations, places := make([][]Setting, count), make([][]string, count)
+	var ranges []string
+	for _, axis := range axes {
+		// A grid shows each value that it has tried. Draws would hide that 1,000..5,000 is a list: 1, 0 to 5, and 0.
+		if axis.span == nil && strings.Contains(axis.text, "..") {
+			return nil, fault.BadInputf("%s has both a range and a comma, which separates values", axis.Name).
+				WithFix("draw from one range or from a list, and write numbers like 1000 or 0.5")
+		}
+		ranges = append(ranges, axis.Name+"="+axis.text)
+		for n, choice := range axis.draw(count, seeds[0]) {
+			combinations[n] = append(combinations[n], Setting{axis.Name, axis.choice(choice)})
+			places[n] = append(places[n], fmt.Sprint(placeSteps*choice/max(axis.choices()-1, 1)))
 		}
 	}
 	var variants []*Variant
 	known := map[string]*Variant{}
-	for _, settings := range combinations {
+	for n, settings := range combinations {
 		v, err := b.variantOf(grid, settings)
 		if err != nil {
 			return nil, err
@@ -51,7 +63,8 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 		}
 		inputs := fmt.Sprint(v.Plan.Hash(), v.Population.Manifest.Hash())
 		if known[inputs] == nil {
-			v.ranges, known[inputs] = describe(ranges), v
+			v.ranges, v.places = strings.Join(ranges, "\n"), strings.Join(places[n], " ")
+			known[inputs] = v
 			variants = append(variants, v)
 		}
 		known[inputs].drawn++
@@ -59,14 +72,14 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 	return variants, nil
 }
 
-// draw returns so many of an axis's values. They do not depend on the other axes.
-func (a Axis) draw(count int, seed uint64) []string {
-	key, values := draw.NewKey(seed, []byte(a.Name)), make([]string, count)
+// draw returns so many of an axis's choices. They do not depend on the other axes.
+func (a Axis) draw(count int, seed uint64) []int64 {
+	key, values := draw.NewKey(seed, []byte(a.Name)), make([]int64, count)
 	for part := range values {
 		// That cannot overflow, with at most MaxRehearsals parts and 2^53 choices.
 		choice := (int64(part)*a.choices() + key.For(purposeWithin).Below(int64(part), a.choices())) / int64(count)
 		other := key.For(purposeOrder).Below(int64(part), int64(part)+1)
-		values[part] = a.choice(choice)
+		values[part] = choice
 		values[part], values[other] = values[other], values[part]
 	}
 	return values
@@ -82,7 +95,7 @@ func DrawsPrefix(plan, population string) string {
 func (b *Base) DrawsName(variants []*Variant, seeds []uint64) string {
 	asked := sha256.New()
 	for _, v := range variants {
-		fmt.Fprintln(asked, v.ranges, v.Settings, v.drawn, v.along, seeds)
+		fmt.Fprintln(asked, v.ranges, v.places, v.Settings, v.drawn, v.along, seeds)
 	}
 	people := b.populations[describe(nil)].Manifest.Hash()
 	return fmt.Sprintf("%s%x", DrawsPrefix(b.Hash, hex.EncodeToString(people[:])), asked.Sum(nil)[:3])
@@ -142,28 +155,52 @@ func SumDraws(outcomes []*Outcome) (d Draws) {
 	return d
 }
 
-// A Place is where a draw lies on one of its axes, from 0 to 1.
-type Place struct {
-	Setting
-	// Low and High are the axis's ends.
-	Low, High string
-	At        float64
+// axesOf reads the Ranges of a journal.Variant. Anybody may have registered those, so it keeps what it can read.
+func axesOf(ranges string) (axes []Axis) {
+	for line := range strings.SplitSeq(ranges, "\n") {
+		axis, err := ParseAxis(line)
+		if err != nil {
+			break
+		}
+		axes = append(axes, axis)
+	}
+	return axes
 }
 
-// Places returns a draw's on each axis that has several values, given the two texts of its journal.Variant.
-func Places(ranges, settings string) (places []Place) {
-	for text := range strings.FieldsSeq(ranges) {
-		axis, err := ParseAxis(text)
-		_, rest, found := strings.Cut(" "+settings, " "+axis.Name+"=")
-		if err != nil || !found || axis.choices() < 2 {
-			continue
+// Premise says in words how the variants with some Ranges were made.
+func Premise(ranges string) string {
+	var drawn, set []string
+	for _, a := range axesOf(ranges) {
+		switch last := a.choices() - 1; {
+		case last == 0:
+			set = append(set, fmt.Sprintf(", and %s set to %s", a.Name, a.choice(0)))
+		case a.span == nil:
+			drawn = append(drawn, a.Name+" as "+strings.Join(a.Values, " or "))
+		default:
+			drawn = append(drawn, fmt.Sprintf("%s from %s to %s", a.Name, a.choice(0), a.choice(last)))
 		}
-		value, _, _ := strings.Cut(rest, " ")
-		last := axis.choices() - 1
-		places = append(places, Place{
-			Setting: Setting{axis.Name, value}, Low: axis.choice(0), High: axis.choice(last),
-			At: float64(axis.indexOf(value)) / float64(last),
-		})
+	}
+	return "With each drawn at random (" + strings.Join(drawn, ", ") + ")" + strings.Join(set, "")
+}
+
+// Premise is that of a variant that was drawn.
+func (v *Variant) Premise() string { return Premise(v.ranges) }
+
+// A Place is where a draw lies on one of its axes, from 0 to 1.
+type Place struct {
+	// Low and High are the axis's ends.
+	Name, Low, High string
+	At              float64
+}
+
+// Places returns a draw's on each axis that has several values.
+func Places(v journal.Variant) (places []Place) {
+	axes, steps := axesOf(v.Ranges), strings.Fields(v.Places)
+	for i, axis := range display.First(axes, len(steps)) {
+		at, err := strconv.ParseFloat(steps[i], 64)
+		if last := axis.choices() - 1; err == nil && last > 0 {
+			places = append(places, Place{axis.Name, axis.choice(0), axis.choice(last), at / placeSteps})
+		}
 	}
 	return places
 }

@@ -128,7 +128,8 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 			Run: r.nameOf(v, r.Seeds[j], effort), Seed: r.Seeds[j], Effort: effort, Background: true,
 			Sweep: r.Name, Origin: journal.Origin{Past: r.Of.Past}, Variant: journal.Variant{
 				Settings: cmp.Or(describe(v.Settings), "as planned"), Along: v.along, Screen: v.screen,
-				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds), Ranges: v.ranges, Drawn: v.drawn,
+				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds),
+				Drawn: v.drawn, Ranges: v.ranges, Places: v.places,
 			},
 		}
 		outcomes[i].Runs[j], err = r.rehearse(ctx, v, request, wait)

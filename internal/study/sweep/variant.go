@@ -30,9 +30,9 @@ type Variant struct {
 	Population *population.Population
 
 	// These are as in a journal.Variant.
-	along, screen bool
-	ranges        string
-	drawn         int
+	along, screen  bool
+	ranges, places string
+	drawn          int
 }
 
 // Base is the operator's files, from which variants are made.
