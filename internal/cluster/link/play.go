@@ -41,7 +41,8 @@ type Hand struct {
 // A Report answers a Brief, once there is news or a moment has passed.
 type Report struct {
 	Progress float64
-	// Told, unless it has been heard, is the packed engine.Play as it last stood. Serial counts those.
+	// Told, unless it has been heard, is the packed engine.Play as it last stood. Serial tells that from any other
+	// that the worker has had, of any play.
 	Told   []byte
 	Serial int
 	// Done says that it is the result, and Resigned that the conductor is too slow to go on.

@@ -29,6 +29,8 @@ const (
 type plays struct {
 	mu    sync.Mutex
 	byKey map[string]*play
+	// tellings numbers those of all plays, since one key may have several in turn.
+	tellings atomic.Int64
 }
 
 type play struct {
@@ -51,10 +53,13 @@ type play struct {
 	failure error
 }
 
+// A telling is a play as it has stood here. Before the first, both fields are zero.
 type telling struct {
 	play   *engine.Play
 	serial int
 }
+
+func (t *telling) isNews(heard int) bool { return t.play != nil && t.serial != heard }
 
 func (ps *plays) keys() []string {
 	ps.mu.Lock()
@@ -91,7 +96,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	p.lease = time.AfterFunc(orphanLife, p.end)
 	context.AfterFunc(life, p.end)
 	p.order.Store(&order)
-	p.told.Store(&telling{play: from})
+	p.told.Store(new(telling))
 	p.crew.Hire(brief.Hired, brief.Reserves)
 	w.plays.byKey[brief.Key] = p
 	go func() {
@@ -141,7 +146,7 @@ func (w *Worker) brief(ctx context.Context, order link.Order) (*link.Report, err
 	told := p.told.Load()
 	report.Progress, report.Serial = math.Float64frombits(p.progress.Load()), told.serial
 	p.crew.Describe(report)
-	if told.serial == order.Brief.Heard {
+	if !told.isNews(order.Brief.Heard) {
 		return report, nil
 	}
 	began := time.Now()
@@ -155,17 +160,19 @@ func (w *Worker) playHere(
 	ctx context.Context, order link.Order, from *engine.Play, audience engine.Audience,
 ) (*engine.Play, error) {
 	order.Brief = &link.Brief{Key: order.PlayKey(from), Began: time.Now()}
-	for {
+	for heard := 0; ; {
 		p, _ := w.playFor(order, from) // It fails only without a play to begin from.
 		done, err := p.await(ctx)
-		told := p.told.Load().play
+		told := p.told.Load()
 		if done || err != nil {
-			return told, err
+			return told.play, err
 		}
-		if told != from && audience.Tell != nil {
-			audience.Tell(told)
+		if told.isNews(heard) {
+			from, heard = told.play, told.serial
+			if audience.Tell != nil {
+				audience.Tell(from)
+			}
 		}
-		from = told
 		if audience.Progress != nil {
 			audience.Progress(math.Float64frombits(p.progress.Load()))
 		}
@@ -204,7 +211,7 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 		asked = time.Now()
 		return asked.After(due)
 	}
-	tell := func(play *engine.Play) { p.told.Store(&telling{play, p.told.Load().serial + 1}) }
+	tell := func(play *engine.Play) { p.told.Store(&telling{play, int(p.plays.tellings.Add(1))}) }
 	conductor.Tell = func(play *engine.Play) {
 		tell(play)
 		took := min(time.Since(asked), tellEvery) + time.Duration(p.packing.Load())
