@@ -3,18 +3,23 @@ package worker
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/sim/engine"
+	simulated "halvard.example/rollcall/internal/sim/play"
+	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -79,6 +84,47 @@ func TestWhoeverJoinsAPlayIsNotToldOfItsBeginning(t *testing.T) {
 		tell := func(p *engine.Play) { told = append(told, len(p.Legs)) }
 		if _, err := w.playHere(ctx, order, play, engine.Audience{Tell: tell}); err == nil || slices.Contains(told, 0) {
 			t.Errorf("a whole run is told plays with %v legs, and ends with %v", told, err)
+		}
+	})
+}
+
+// The conductor falls silent until its seat has expired. A frozen coordinator then passes on a cue that it was holding.
+func TestALateCopyOfACueChangesNoPlay(t *testing.T) {
+	withWorker(t, func(t *testing.T, w *Worker) {
+		order, play := storm()
+		w.engage(&order)
+		job := must.Have(w.jobs.Get(t.Context(), order.Inputs))
+		seat, number := link.Seat{Shards: dispatch.Range{To: job.Shards()}}, 0
+		var late link.Order
+		cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
+			number++
+			order.Cue = &link.Cue{Seat: seat, Number: number, Packed: must.Have(link.Pack(cue))}
+			switch number {
+			case 1:
+				late = order
+			case 5:
+				time.Sleep(2 * seatExpiry)
+				must.Have(w.answerCue(ctx, late))
+			}
+			told, err := w.answerCue(ctx, order)
+			if errors.Is(err, link.ErrGone) {
+				seat.ID++
+				return nil, simulated.ErrRecast
+			}
+			answer := new(troupe.Answer)
+			return []*troupe.Answer{answer}, answer.UnmarshalBinary(must.Have(told, err).Told)
+		}
+		round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})
+		}
+		conductor := engine.Conductor{Round: round, Threads: 1}
+		want := must.Have(job.Conduct(t.Context(), play, conductor))
+		conductor.Cast = func(casting engine.Casting) engine.Company {
+			seat.Casting = casting
+			return engine.Company{Cast: cast, Slack: func() int { return 0 }}
+		}
+		if got := must.Have(job.Conduct(t.Context(), play, conductor)); number <= 5 || !reflect.DeepEqual(got, want) {
+			t.Errorf("after %d cues, the play is unlike a calm one", number)
 		}
 	})
 }

@@ -114,6 +114,9 @@ func (w *Worker) answerCue(ctx context.Context, order link.Order) (*link.Answer,
 	if order.Cue.Number < s.number {
 		return nil, link.ErrGone // Nobody is waiting for it any more.
 	}
+	if order.Cue.Number > s.number+1 && !cue.Afresh {
+		return nil, link.ErrGone // The troupe was lost, and a late copy of an earlier cue has cast it again.
+	}
 	if order.Cue.Number > s.number {
 		var answer *troupe.Answer
 		s.number, s.told = order.Cue.Number, nil
