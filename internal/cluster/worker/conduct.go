@@ -78,9 +78,11 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 		return nil, link.ErrGone
 	}
 	if p != nil {
-		p.lease.Reset(orphanLife)
-		p.order.Store(&order)
-		p.crew.Hire(brief.Hired, brief.Reserves)
+		if !brief.Stop { // That comes without an order.
+			p.lease.Reset(orphanLife)
+			p.order.Store(&order)
+			p.crew.Hire(brief.Hired, brief.Reserves)
+		}
 		return p, nil
 	}
 	w.engage(&order)

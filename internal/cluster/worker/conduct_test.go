@@ -88,6 +88,19 @@ func TestWhoeverJoinsAPlayIsNotToldOfItsBeginning(t *testing.T) {
 	})
 }
 
+func TestAStopGivesThePlayNoOrder(t *testing.T) {
+	withWorker(t, func(t *testing.T, w *Worker) {
+		order, play := storm()
+		key := order.PlayKey(play)
+		briefed(t, w, order, link.Brief{Key: key, Play: must.Have(link.Pack(play))})
+		p := w.plays.byKey[key]
+		briefed(t, w, link.Order{}, link.Brief{Key: key, Stop: true})
+		if p.order.Load().Inputs != order.Inputs || len(w.plays.keys()) > 0 {
+			t.Error("the play goes on, or its last cues name no inputs")
+		}
+	})
+}
+
 // The conductor falls silent until its seat has expired. A frozen coordinator then passes on a cue that it was holding.
 func TestALateCopyOfACueChangesNoPlay(t *testing.T) {
 	withWorker(t, func(t *testing.T, w *Worker) {
