@@ -150,6 +150,11 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-gaps](trying-gaps.md) | What was tried against the bound on changes between two dates |
 | [trying-keys](trying-keys.md) | What was tried against images, pauses and early keys |
 | [trying-timers](trying-timers.md) | What was tried against the doubt of timers, and the lottery's start |
+| [gate-review-on-the-workers](gate-review-on-the-workers.md) | The gate's review: forecast on the workers, revised by a coordinator, sealed in the ledger |
+| [promises-of-model-7](promises-of-model-7.md) | Which promises a recorded history has checked, with crews and distant replicas |
+| [published-totals](published-totals.md) | Published totals, and the 2018 example |
+| [search-budget](search-budget.md) | A budget of work for `remedy` and `size` |
+| [cost-of-the-play](cost-of-the-play.md) | What whole rehearsals take, against 2c2f673d |
 | [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 

@@ -29,7 +29,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The gate**
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
-- `owners` finds only the lacks that a saved finding names. Those of small resolvers in kept logs are missing.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - A newcomer that is sent while reports are awaited counts as a turn, and so costs a needless reason.
 - Without a cluster, each command replays the log since the last snapshot. That took 2 s in the eighth month of daily imports, and a day's commands 10 s after a year.
@@ -37,6 +36,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Verdicts**
 
+- Case 930037 of `TestEqualsPlainScheduler` has the right records and drops, but other offered loads. A peak of 19 is marked exact, where the true one is 16 or 17. The cause is not known.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
@@ -52,6 +52,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Files and advice**
 
+- [A search's budget](search-budget.md) does not see the checks of luck, and a mixture may ask for far too much capacity.
 - `--force` keeps a backup or an export only against a file of its own kind.
 - The Lua of a PowerDNS that does not validate is not read, nor the policy zones that it names. A PowerDNS with `rpzPrimary` is always opaque.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
@@ -59,6 +60,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The tests**
 
+- `TestStatusSaysWhatEachRunIsWaitingFor` failed once under the race detector, at a load of over 100: a third run computed where it should have been queued.
 - Nobody else has tried the six fixes in [the second trial](trying-the-second-fixes.md), or checked `TestFreezesKeepToTheBudget`.
 - Hardly any random input has its first date after the origin, so the plain scheduler seldom checks that a resolver begins again there.
 - `TestSkippingChangesNothingInLongOverload` finds too few failures from case 77000000 with 6,000 cases. No record differed.
