@@ -36,7 +36,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Verdicts**
 
-- Case 930037 of `TestEqualsPlainScheduler` has the right records and drops, but other offered loads. A peak of 19 is marked exact, where the true one is 16 or 17. The cause is not known.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.

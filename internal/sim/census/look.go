@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -17,6 +18,8 @@ type Look struct {
 	Views []View
 	// Whole has each query count as one, however briefly it holds a connection.
 	Whole bool
+	// Patient follows the restless to the end, whatever that costs.
+	Patient bool
 }
 
 // A View is some lanes in a part of a phase. The zero value has none.
@@ -69,11 +72,8 @@ func (v *View) sampledWith(t *keyset.Timeline) (sites uint64) {
 
 // Append encodes the look.
 func (l Look) Append(data []byte) []byte {
-	whole := byte(0)
-	if l.Whole {
-		whole = 1
-	}
-	data = binary.AppendUvarint(append(data, byte(l.Closer), whole), uint64(len(l.Views)))
+	data = must.Have(binary.Append(append(data, byte(l.Closer)), binary.LittleEndian, []bool{l.Whole, l.Patient}))
+	data = binary.AppendUvarint(data, uint64(len(l.Views)))
 	for _, v := range l.Views {
 		data = binary.AppendVarint(binary.AppendVarint(data, v.From), v.To)
 		data = binary.AppendUvarint(binary.AppendUvarint(data, v.Sites[keyset.UDP]), v.Sites[keyset.TCP])
@@ -83,7 +83,8 @@ func (l Look) Append(data []byte) []byte {
 
 // ReadLook reads what Append wrote.
 func ReadLook(in *varint.Reader[[]byte]) Look {
-	l := Look{Closer: in.UpTo(int64(in.Byte()), closest), Whole: in.UpTo(int64(in.Byte()), 1) == 1}
+	flag := func() bool { return in.UpTo(int64(in.Byte()), 1) == 1 }
+	l := Look{Closer: in.UpTo(int64(in.Byte()), closest), Whole: flag(), Patient: flag()}
 	for range in.Count() {
 		l.Views = append(l.Views, View{keyset.Span{From: in.Int(), To: in.Int()}, [...]uint64{in.Uint(), in.Uint()}})
 	}

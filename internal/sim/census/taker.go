@@ -39,7 +39,10 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 		player: player, usual: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
 	}
-	if sample.Closer != 0 {
+	switch {
+	case sample.Patient:
+		t.patience = math.MaxInt32
+	case sample.Closer != 0:
 		t.patience *= 2
 	}
 	t.planStops(sample.Views)

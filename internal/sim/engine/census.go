@@ -93,7 +93,8 @@ func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 	small := s.Played[:s.recountable(r.Job.budget)]
 	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(small, (*playedPhase).dropped) {
 		var sheets census.Sheets
-		sheets, err = r.sheets(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})
+		look := census.Look{Patient: r.Job.budget == PlayAll}
+		sheets, err = r.sheets(ctx, s.Shares[:len(small)], load.Lottery{}, look)
 		if err == nil {
 			sheets.AmpleUntil, sheets.Schedule = &s.Census.AmpleUntil, sheets.Schedule.Under(s.Census.Terms)
 			whole, err = census.Tally(ctx, sheets)

@@ -38,6 +38,13 @@ func TestPlayAllGivesTheWholeLoadAfterMillionsOfTries(t *testing.T) {
 	compareWithPlain(t, newJob(t, p, pop, seed))
 }
 
+func TestPlayAllGivesTheWholeLoadOfResolversThatRetryForMonths(t *testing.T) {
+	testsize.Long(t)
+	const seed = 930037
+	p, pop := populationtest.New(seed).Load(t)
+	compareWithPlain(t, newJob(t, p, pop, seed))
+}
+
 // Random cases meet these only once in hundreds.
 func TestEqualsPlainSchedulerInRareCases(t *testing.T) {
 	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
