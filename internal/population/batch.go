@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -69,7 +70,7 @@ func (b *batch) note(column int, blank bool) {
 	case column < value.FieldCount:
 		b.given |= 1 << column
 	case column == columnGroup:
-		b.given |= groupBit
+		b.given |= facts.GroupBit
 	}
 }
 

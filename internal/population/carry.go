@@ -75,7 +75,7 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 	if err != nil {
 		return nil, err
 	}
-	gathered, all := gathering{reader: to}, map[string]facts.Set{}
+	all := map[string]facts.Set{}
 	var mu sync.Mutex
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		var rows []row
@@ -95,7 +95,7 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 		mu.Lock()
 		defer mu.Unlock()
 		maps.Copy(all, carried)
-		return cmp.Or(err, gathered.add(rows, names.Upstreams, nil))
+		return cmp.Or(err, to.gathered.Add(rows, names.Upstreams))
 	})
 	if err != nil {
 		return nil, err

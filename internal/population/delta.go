@@ -79,7 +79,7 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 		return parallel.Each(ctx, len(d.visited), func(i int) error { return visit(d.visited[i][0], d.visited[i][1]) })
 	}
 	const headStart = 16 // It grants this part of them before any are read, since they may lie close together.
-	inventory, rows := d.later.manifest.Inventory, int64(d.later.total-d.later.generated)
+	chunks, rows := d.later.manifest.Inventory, int64(d.later.total-d.later.generated)
 	var read, changed atomic.Int64
 	const readsPerRow = 64 // Reading so many rows costs about as much as a caller spends on a changed one.
 	if len(d.changedCaches) > 0 || d.Resizes() {
@@ -89,12 +89,12 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 		return ErrLargeDelta
 	}
 	const rowBytes = 2 << 10 // as it was and as it is
-	visited, keptRows := make([][][2]*Shard, len(inventory)), memory.Budget()/8/rowBytes
-	err := parallel.Each(ctx, len(inventory), func(i int) error {
-		read.Add(int64(inventory[i].Rows))
+	visited, keptRows := make([][][2]*Shard, len(chunks)), memory.Budget()/8/rowBytes
+	err := parallel.Each(ctx, len(chunks), func(i int) error {
+		read.Add(int64(chunks[i].Rows))
 		return d.inChunk(i, nil, func(before, after *Shard) error {
 			allowed := int64(most) * min(read.Load()+rows/headStart, rows) / rows
-			if changed.Add(int64(max(before.Len(), after.Len())+inventory[i].Rows/readsPerRow)) > allowed {
+			if changed.Add(int64(max(before.Len(), after.Len())+chunks[i].Rows/readsPerRow)) > allowed {
 				return ErrLargeDelta
 			}
 			if changed.Load() <= keptRows {

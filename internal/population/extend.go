@@ -36,10 +36,9 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	if err != nil {
 		return nil, err
 	}
-	gathered := gathering{reader: to}
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		rows, upstreams, err := r.unpack(i)
-		return cmp.Or(err, gathered.add(rows, upstreams, nil))
+		return cmp.Or(err, to.gathered.Add(rows, upstreams))
 	})
 	if err != nil {
 		return nil, err

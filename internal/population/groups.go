@@ -50,7 +50,7 @@ func (r *reader) readGroups(file string, data []byte) error {
 		r.readMend(v)
 	}
 	for _, v := range top.Get("inventories").List() {
-		if inventoryFormat(v.Text()) == nil {
+		if !IsNamed(v.Text()) {
 			v.Failf("%s is not an inventory", input.Quote(v.Text())).
 				WithFix("name a CSV or JSON Lines file, or list a file of groups under include")
 		}

@@ -31,8 +31,8 @@ func (r *reader) include(v input.Value) {
 	}
 }
 
-// inventoryFormat returns nil if the file's name is not that of an inventory.
-func inventoryFormat(name string) format {
+// formatOf returns nil if the file's name is not that of an inventory.
+func formatOf(name string) format {
 	switch strings.ToLower(filepath.Ext(name)) {
 	case ".csv", ".tsv", ".txt":
 		return &csvFormat{}

@@ -79,12 +79,17 @@ type format interface {
 	rows(block []byte, to *batch) *fault.Error
 }
 
-// readInventory cuts a file into blocks of whole rows, and encodes those on all cores.
-func (r *reader) readInventory(content io.Reader, f format) error {
-	file := len(r.files) - 1
+// IsNamed reports whether a file's name is that of an inventory.
+func IsNamed(name string) bool { return formatOf(name) != nil }
+
+// Read adds the inventory of some name, whose rows get that number of a file as their origin.
+// It cuts the text into blocks of whole rows, and encodes those on all cores.
+func (c *Collection) Read(content io.Reader, name string, file int) error {
+	f := formatOf(name)
 	workers := parallel.NewGroup()
 	workers.SetLimit(parallel.Affordable(batchBytes, runtime.GOMAXPROCS(0)))
-	g, batchesBefore := gathering{reader: r}, len(r.batches)
+	batchesBefore, rowsBefore := len(c.Batches), c.total.Load()
+	var read progress
 	var asksSoftware atomic.Bool
 	const recentBits = 12
 	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
@@ -100,26 +105,31 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 				err.Line += linesBefore
 			}
 			asksSoftware.CompareAndSwap(false, b.asksSoftware)
-			return g.add(b.sorted(), b.Upstreams, err)
+			full := c.Add(b.sorted(), b.Upstreams)
+			if err == nil && c.total.Load() > value.MaxResolvers {
+				err = tooManyResolvers()
+			}
+			read.note(err, full != nil)
+			return full
 		})
-		return !g.failed()
+		return !read.failed()
 	})
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	if err := cmp.Or(g.err, readErr); err != nil {
-		return err.At(r.files[file], err.Line)
+	if err := cmp.Or(read.err, readErr); err != nil {
+		return err.At(name, err.Line)
 	}
-	if g.rows == 0 {
-		return fault.BadInputf("the inventory has no rows").At(r.files[file], 0).WithFix("add one for each resolver")
+	if c.total.Load() == rowsBefore {
+		return fault.BadInputf("the inventory has no rows").At(name, 0).WithFix("add one for each resolver")
 	}
-	batches := r.batches[batchesBefore:]
+	batches := c.Batches[batchesBefore:]
 	err := checkCaptions(batches)
 	if table, isCSV := f.(*csvFormat); !isCSV || !slices.Contains(table.headings, NoTotals) {
 		err = cmp.Or(checkTotals(batches), err)
 	}
 	if err != nil {
-		return err.At(r.files[file], err.Line)
+		return err.At(name, err.Line)
 	}
 	settleUnanswered(batches, asksSoftware.Load())
 	return nil
@@ -182,45 +192,56 @@ func replaceLoneReturns(block []byte) {
 	}
 }
 
-// gathering collects the batches of one file as they finish.
-type gathering struct {
-	mu     sync.Mutex
-	reader *reader
-	rows   int
-	// err is the error on the earliest line.
-	err *fault.Error
-	// full is set if the reader must give up.
-	full error
+// A Collection holds the rows of any number of inventories.
+type Collection struct {
+	// Batches holds the rows, each batch sorted by id, and Counts counts them by group.
+	Batches [][]row
+	Counts  map[string]int
+	// Upstreams gains the names that the rows give as upstreams.
+	Upstreams map[string]bool
+	// Room returns once there is room for so many more bytes, or fails if the reader should give up.
+	Room func(bytes int64) error
+
+	mu    sync.Mutex
+	total atomic.Int64
 }
 
-// add fails if there is no room for the copy of all rows that merging them will take.
-func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error) error {
+// Add takes a sorted batch, from any goroutine. It fails if there is no room for the copy that Merge will make.
+func (c *Collection) Add(rows []row, upstreams map[string]bool) error {
 	counts := map[string]int{}
 	for _, row := range rows {
 		counts[row.group]++
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	r := g.reader
-	r.batches = append(r.batches, rows)
-	r.rowTotal += len(rows)
-	g.rows += len(rows)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Batches = append(c.Batches, rows)
 	for group, count := range counts {
-		r.rowCounts[strings.Clone(group)] += count
+		c.Counts[strings.Clone(group)] += count
 	}
-	maps.Copy(r.encoder.Upstreams, upstreams)
-	if err == nil && r.rowTotal > MaxResolvers {
-		err = tooManyResolvers()
-	}
-	if err != nil && (g.err == nil || err.Line < g.err.Line) {
-		g.err = err
-	}
-	g.full = r.room(int64(r.rowTotal) * int64(unsafe.Sizeof(row{})))
-	return g.full
+	maps.Copy(c.Upstreams, upstreams)
+	return c.Room(c.total.Add(int64(len(rows))) * int64(unsafe.Sizeof(row{})))
 }
 
-func (g *gathering) failed() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.err != nil || g.full != nil
+// progress is how the reading of one file stands, as its blocks finish.
+type progress struct {
+	mu sync.Mutex
+	// err is the error on the earliest line.
+	err *fault.Error
+	// full is set if the reader must give up.
+	full bool
+}
+
+func (p *progress) note(err *fault.Error, full bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil && (p.err == nil || err.Line < p.err.Line) {
+		p.err = err
+	}
+	p.full = p.full || full
+}
+
+func (p *progress) failed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.err != nil || p.full
 }

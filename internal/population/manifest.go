@@ -177,8 +177,9 @@ func (m *Manifest) check() error {
 	return nil
 }
 
+// tooManyResolvers is the error for more than value.MaxResolvers.
 func tooManyResolvers() *fault.Error {
-	return fault.BadInputf("the population is over the limit of %d million resolvers", MaxResolvers/1_000_000).
+	return fault.BadInputf("the population is over the limit of %d million resolvers", value.MaxResolvers/1_000_000).
 		WithFix("rehearse it in parts")
 }
 

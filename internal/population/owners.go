@@ -7,7 +7,7 @@ import (
 
 // ReadTable reads an inventory that only adds to other rows. It returns each id's cells as text, by their columns.
 func ReadTable(path string) (map[string]map[string]string, error) {
-	if inventoryFormat(path) == nil {
+	if !IsNamed(path) {
 		return nil, fault.BadInputf("a table must be CSV or JSON Lines").At(path, 0).
 			WithFix("save it as CSV, with headings such as id,owner,users")
 	}
@@ -15,7 +15,7 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}
-	rows := mergeBatches(r.batches)
+	rows := mergeBatches(r.gathered.Batches)
 	table := make(map[string]map[string]string, len(rows))
 	for i, row := range rows {
 		if err := r.checkID(rows, i); err != nil {

@@ -84,32 +84,29 @@ type reader struct {
 	sources  []Source
 	profiles map[string]*writtenProfile
 	encoder  *value.Encoder
-	// batches holds the inventories' rows, each batch sorted by id, and rowCounts counts them by group.
-	batches   [][]row
-	rowCounts map[string]int
-	rowTotal  int
+	gathered *Collection
 	// storedGroups has the sorted names of the population that is being added to.
 	storedGroups []string
-	// room returns once there is room for so many more bytes, or fails if the reader should give up.
-	room func(bytes int64) error
 }
 
 func newReader(sources ...Source) *reader {
+	encoder := value.NewEncoder()
 	return &reader{
 		sources: slices.Clone(sources),
 		Population: Population{
 			Manifest: &Manifest{Format: groupsFormat}, Chunks: Chunks{}, groups: map[string]*writtenGroup{},
 		},
-		profiles:  map[string]*writtenProfile{},
-		encoder:   value.NewEncoder(),
-		rowCounts: map[string]int{},
-		room:      func(int64) error { return nil },
+		profiles: map[string]*writtenProfile{},
+		encoder:  encoder,
+		gathered: &Collection{
+			Counts: map[string]int{}, Upstreams: encoder.Upstreams, Room: func(int64) error { return nil },
+		},
 	}
 }
 
 // within holds a reader to the memory guard of some work.
 func (r *reader) within(ctx context.Context) *reader {
-	r.room = func(bytes int64) error { return memory.Room(ctx, bytes) }
+	r.gathered.Room = func(bytes int64) error { return memory.Room(ctx, bytes) }
 	return r
 }
 
@@ -134,8 +131,8 @@ func (r *reader) read(source Source) error {
 		defer file.Close()
 		content = file
 	}
-	if format := inventoryFormat(source.Name); format != nil {
-		return r.readInventory(content, format)
+	if IsNamed(source.Name) {
+		return r.gathered.Read(content, source.Name, len(r.files)-1)
 	}
 	if slices.Contains([]string{".xlsx", ".xls", ".ods", ".numbers"}, strings.ToLower(filepath.Ext(source.Name))) {
 		return fault.BadInputf("a workbook cannot be read").At(source.Name, 0).WithFix("save the sheet as CSV (UTF-8)")
@@ -149,7 +146,7 @@ func (r *reader) read(source Source) error {
 			At(source.Name, 1).
 			WithFix("put each resolver's object on a line of its own, in a file whose name ends in .jsonl")
 	}
-	if err := r.room(input.LoadedBytes(data)); err != nil {
+	if err := r.gathered.Room(input.LoadedBytes(data)); err != nil {
 		return err
 	}
 	return r.readGroups(source.Name, data)
@@ -169,7 +166,7 @@ func (r *reader) finish() error {
 			groups[name] = g.Group
 		}
 	}
-	for name, rows := range r.rowCounts {
+	for name, rows := range r.gathered.Counts {
 		groups[name] = Group{Name: name, Count: groups[name].Count, Fields: groups[name].Fields, Rows: rows}
 	}
 	names := slices.Sorted(maps.Keys(groups))
@@ -190,8 +187,8 @@ func (r *reader) finish() error {
 }
 
 func (r *reader) packRows() error {
-	rows := mergeBatches(r.batches)
-	r.batches, r.rows = nil, make([]origin, len(rows))
+	rows := mergeBatches(r.gathered.Batches)
+	r.gathered.Batches, r.rows = nil, make([]origin, len(rows))
 	if len(rows) == 0 {
 		return nil
 	}

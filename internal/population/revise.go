@@ -41,7 +41,7 @@ type Change struct {
 // Revise returns the roster's population with other facts, and the changes in order of id.
 // It reads only the chunks in which those ids lie, and stores only the facts that are new.
 func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []Change, error) {
-	if i := slices.IndexFunc(revision.Retract, func(s Source) bool { return inventoryFormat(s.Name) == nil }); i >= 0 {
+	if i := slices.IndexFunc(revision.Retract, func(s Source) bool { return !IsNamed(s.Name) }); i >= 0 {
 		fewer, err := r.withoutPromises(ctx, revision.Retract[i])
 		if err != nil {
 			return nil, nil, err
@@ -51,7 +51,7 @@ func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []
 	}
 	sources := slices.Concat(revision.Retract, revision.Update)
 	for _, source := range sources {
-		if inventoryFormat(source.Name) == nil {
+		if !IsNamed(source.Name) {
 			return nil, nil, fault.BadInputf("an update must be an inventory").At(source.Name, 0).
 				WithFix("give a file in CSV or JSON Lines, with an id for each resolver")
 		}
@@ -108,20 +108,20 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 	if err != nil {
 		return nil, nil, err
 	}
-	clear(v.rowCounts)
+	clear(v.gathered.Counts)
 	for _, g := range v.from.manifest.Groups {
-		v.rowCounts[g.Name] = g.Rows
+		v.gathered.Counts[g.Name] = g.Rows
 	}
 	m, changed := v.Manifest, make([][]Change, len(v.revised))
 	for i := range v.revised {
 		c := &v.revised[i]
 		m.Inventory, changed[i] = append(m.Inventory, c.chunks...), c.changes
 		for group, rows := range c.moved {
-			v.rowCounts[strings.Clone(group)] += rows
+			v.gathered.Counts[strings.Clone(group)] += rows
 		}
 	}
 	changes = slices.Concat(changed...)
-	maps.DeleteFunc(v.rowCounts, func(_ string, rows int) bool { return rows == 0 })
+	maps.DeleteFunc(v.gathered.Counts, func(_ string, rows int) bool { return rows == 0 })
 	if err := v.finish(); err != nil {
 		return nil, nil, err
 	}
@@ -156,7 +156,7 @@ func (v *reviser) readNews() error {
 	if err := v.readAll(); err != nil {
 		return err
 	}
-	v.news, v.batches = mergeBatches(v.batches), nil
+	v.news, v.gathered.Batches = mergeBatches(v.gathered.Batches), nil
 	for i := range v.news {
 		rows := v.news[max(i-1, 0) : i+1]
 		if !v.adding && (rows[0].file != v.news[i].file || rows[0].given&v.news[i].given&(1<<value.ObservedAt) != 0) {

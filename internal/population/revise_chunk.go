@@ -70,8 +70,8 @@ func (v *reviser) reviseChunk(i int) error {
 	return nil
 }
 
-func (r *Roster) openWithColumns(inventory []Chunk, i int) (*part, error) {
-	p, err := r.openPart(inventory, r.manifest.Facts, i)
+func (r *Roster) openWithColumns(chunks []Chunk, i int) (*part, error) {
+	p, err := r.openPart(chunks, r.manifest.Facts, i)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 func (r *row) fill(given *facts.Row) {
 	given.Row = value.RowOf(r.cells)
 	given.Group, given.Unanswered = r.group, r.unanswered
-	given.Grouped = r.given&groupBit != 0
+	given.Grouped = r.given&facts.GroupBit != 0
 }
 
 func (v *reviser) retracts(r *row) bool { return v.carried == nil && int(r.file) <= v.retractions }

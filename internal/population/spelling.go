@@ -52,7 +52,7 @@ func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII }
 // generated group, or else the composed one.
 func (r *reader) joinGroups() {
 	spellings, renamed := map[string]string{}, map[string]string{}
-	for name := range r.rowCounts {
+	for name := range r.gathered.Counts {
 		composed := norm.NFC.String(name)
 		if _, taken := spellings[composed]; taken {
 			name = composed
@@ -62,7 +62,7 @@ func (r *reader) joinGroups() {
 	for _, name := range slices.Concat(r.storedGroups, slices.Sorted(maps.Keys(r.groups))) {
 		spellings[norm.NFC.String(name)] = name
 	}
-	for name := range r.rowCounts {
+	for name := range r.gathered.Counts {
 		_, isStored := slices.BinarySearch(r.storedGroups, name)
 		if to := spellings[norm.NFC.String(name)]; to != name && !isStored {
 			renamed[name] = to
@@ -72,10 +72,10 @@ func (r *reader) joinGroups() {
 		return
 	}
 	for name, to := range renamed {
-		r.rowCounts[to] += r.rowCounts[name]
-		delete(r.rowCounts, name)
+		r.gathered.Counts[to] += r.gathered.Counts[name]
+		delete(r.gathered.Counts, name)
 	}
-	for _, rows := range r.batches {
+	for _, rows := range r.gathered.Batches {
 		for i := range rows {
 			rows[i].group = cmp.Or(renamed[rows[i].group], rows[i].group)
 		}

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -155,7 +156,7 @@ func lastIfTotal(batches [][]row) *row {
 // labelledSum returns the first row whose id has several words, which says nothing but its users and its owner,
 // and which has the sum of the rows of one word: of all, or of those right above or below it.
 func labelledSum(batches [][]row) *row {
-	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<value.Owner|groupBit) == 1<<value.Users }
+	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<value.Owner|facts.GroupBit) == 1<<value.Users }
 	if !anyRow(batches, suspect) {
 		return nil
 	}

@@ -100,7 +100,7 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 	}
 	for _, g := range m.Groups {
 		if g.Rows > 0 {
-			r.rowCounts[g.Name] = g.Rows
+			r.gathered.Counts[g.Name] = g.Rows
 		}
 	}
 	if err := r.finish(); err != nil {
