@@ -15,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/inventory"
 )
 
 // Row is one resolver.
@@ -117,7 +118,7 @@ func usedColumns(parts [][]Row) []string {
 	})
 	columns := slices.Concat([]string{"group"}, population.Fields(),
 		[]string{sourceColumn, statedColumn, noteColumn, familyColumn, refetchColumn, queriesColumn},
-		[]string{population.NoTotals})
+		[]string{inventory.NoTotals})
 	return slices.DeleteFunc(columns, func(name string) bool {
 		return !slices.ContainsFunc(used, func(cells Cells) bool {
 			_, ok := cells[name]

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 )
 
 // A rehearsal passes over these columns.
@@ -57,7 +58,7 @@ func (im *trafficImport) describeAll() {
 	parallel.For(len(stretches), func(i int) { im.describe(stretches[i], end.queries) })
 	if last := &im.Rows[end.first-1]; last.Cell("users") == strconv.FormatInt(im.Users/2, 10) {
 		last.Cells = maps.Clone(last.Cells)
-		last.Cells[population.NoTotals] = "" // It has the sum of the others.
+		last.Cells[inventory.NoTotals] = "" // It has the sum of the others.
 	}
 }
 

@@ -1,12 +1,10 @@
 package population
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -122,21 +120,3 @@ func (d *drawing) assumedForwarders() (bits uint64) {
 	}
 	return bits
 }
-
-// settleUnanswered makes the rows of one file opaque that say neither what they run nor how they update, if the
-// file asks for the software. The default, a flawless RFC 5011 resolver, must not stand in for a missing answer.
-func settleUnanswered(batches [][]row, asked bool) {
-	cell := string(value.AppendCell(nil, value.Updates, opaqueValue))
-	parallel.For(len(batches), func(b int) {
-		for i := range batches[b] {
-			r := &batches[b][i]
-			r.unanswered = asked && r.given&(1<<value.Software|1<<value.Updates) == 0
-			if r.unanswered {
-				r.cells += cell
-			}
-		}
-	})
-}
-
-// opaqueValue is how "updates: opaque" is stored.
-var opaqueValue = string(binary.AppendVarint([]byte{byte(value.OpNumber)}, value.Opaque))

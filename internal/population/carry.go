@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -78,7 +79,7 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 	all := map[string]facts.Set{}
 	var mu sync.Mutex
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		var rows []row
+		var rows []inventory.Row
 		names, carried := value.NewEncoder(), map[string]facts.Set{}
 		err := r.eachUnmerged(i, versions, func(id string, record facts.Record) (err error) {
 			if len(record.Facts) > 0 {

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -177,7 +178,7 @@ func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error)
 }
 
 // unpack undoes pack for the inventory's i-th chunk, and also returns the names that the rows forward to.
-func (r *Roster) unpack(i int) (rows []row, upstreams map[string]bool, _ error) {
+func (r *Roster) unpack(i int) (rows []inventory.Row, upstreams map[string]bool, _ error) {
 	p, err := r.openRecords(i)
 	if err != nil {
 		return nil, nil, err

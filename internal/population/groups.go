@@ -4,10 +4,10 @@ import (
 	"maps"
 	"regexp"
 	"strings"
-	"unicode"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/profile"
 )
@@ -50,7 +50,7 @@ func (r *reader) readGroups(file string, data []byte) error {
 		r.readMend(v)
 	}
 	for _, v := range top.Get("inventories").List() {
-		if !IsNamed(v.Text()) {
+		if !inventory.IsNamed(v.Text()) {
 			v.Failf("%s is not an inventory", input.Quote(v.Text())).
 				WithFix("name a CSV or JSON Lines file, or list a file of groups under include")
 		}
@@ -68,7 +68,7 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 	fields := v.Fields(groupFieldNames...)
 	name, count := fields.Need("name"), fields.Need("count")
 	g := &writtenGroup{Group: Group{Name: name.Text(), Count: int(count.Int())}, file: v.File(), line: v.Line()}
-	if err := checkName(g.Name); err != nil {
+	if err := inventory.CheckName(g.Name); err != nil {
 		name.Check(err)
 	}
 	if other := r.groups[g.Name]; other != nil {
@@ -80,7 +80,7 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 	}
 	r.generated += g.Count
 	if g.Count > MaxResolvers || r.generated > MaxResolvers {
-		count.Check(tooManyResolvers())
+		count.Check(inventory.TooManyResolvers())
 	}
 	for f, fieldName := range value.FieldNames {
 		if value.Provenance&(1<<f) == 0 {
@@ -99,18 +99,6 @@ func (g *writtenGroup) encode(e *value.Encoder) error {
 	}
 	g.Fields = e.Out
 	return nil
-}
-
-// checkName refuses a resolver's id or a group's name that could not be typed or printed.
-func checkName(name string) *fault.Error {
-	switch {
-	case name == "":
-		return fault.BadInputf("it is empty").WithFix("give each one its own")
-	case strings.ContainsFunc(name, unicode.IsControl):
-		return fault.BadInputf("%s holds a control character", input.Quote(name)).
-			WithFix("remove it, or look for a missing quote")
-	}
-	return value.CheckText(name)
 }
 
 func (r *reader) readProfile(entry input.Entry) {

@@ -3,7 +3,6 @@ package population
 import (
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
 )
@@ -29,15 +28,4 @@ func (r *reader) include(v input.Value) {
 	default:
 		r.sources = append(r.sources, Source{Name: name})
 	}
-}
-
-// formatOf returns nil if the file's name is not that of an inventory.
-func formatOf(name string) format {
-	switch strings.ToLower(filepath.Ext(name)) {
-	case ".csv", ".tsv", ".txt":
-		return &csvFormat{}
-	case ".jsonl", ".ndjson":
-		return jsonLines{}
-	}
-	return nil
 }

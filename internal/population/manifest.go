@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -172,15 +173,9 @@ func (m *Manifest) check() error {
 	case !sound || rows != 0 || !m.Facts.IsSound() || !m.CacheFacts.IsSound():
 		return value.Damaged()
 	case m.Len() > MaxResolvers:
-		return tooManyResolvers()
+		return inventory.TooManyResolvers()
 	}
 	return nil
-}
-
-// tooManyResolvers is the error for more than value.MaxResolvers.
-func tooManyResolvers() *fault.Error {
-	return fault.BadInputf("the population is over the limit of %d million resolvers", value.MaxResolvers/1_000_000).
-		WithFix("rehearse it in parts")
 }
 
 func tooManyGroups(groups, phases int) *fault.Error {

@@ -2,12 +2,13 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
 )
 
 // ReadTable reads an inventory that only adds to other rows. It returns each id's cells as text, by their columns.
 func ReadTable(path string) (map[string]map[string]string, error) {
-	if !IsNamed(path) {
+	if !inventory.IsNamed(path) {
 		return nil, fault.BadInputf("a table must be CSV or JSON Lines").At(path, 0).
 			WithFix("save it as CSV, with headings such as id,owner,users")
 	}
@@ -15,29 +16,29 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 	if err := r.readAll(); err != nil {
 		return nil, err
 	}
-	rows := mergeBatches(r.gathered.Batches)
+	rows := inventory.Merge(r.gathered.Batches)
 	table := make(map[string]map[string]string, len(rows))
 	for i, row := range rows {
 		if err := r.checkID(rows, i); err != nil {
 			return nil, err
 		}
-		fields, err := value.DecodeCells([]byte(row.cells))
+		fields, err := value.DecodeCells([]byte(row.Cells))
 		if err != nil {
 			return nil, err
 		}
 		texts := make(map[string]string, len(fields))
 		for _, field := range fields {
-			texts[field.Name] = cellText(&field)
+			texts[field.Name] = inventory.CellText(&field)
 		}
 		delete(texts, value.FieldNames[value.Source]) // The importer knows these.
 		delete(texts, value.FieldNames[value.Stated])
-		if row.unanswered {
+		if row.Unanswered {
 			delete(texts, value.FieldNames[value.Updates]) // The other row says what it runs.
 		}
-		if row.group != DefaultGroup {
-			texts["group"] = row.group
+		if row.Group != inventory.DefaultGroup {
+			texts["group"] = row.Group
 		}
-		table[row.id] = texts
+		table[row.ID] = texts
 	}
 	return table, nil
 }

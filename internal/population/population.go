@@ -20,6 +20,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
@@ -39,9 +40,9 @@ type Population struct {
 	files     []string
 	generated int
 	groups    map[string]*writtenGroup
-	rows      []origin
+	rows      []inventory.Origin
 	// news stands in for rows in a revised population.
-	news []row
+	news []inventory.Row
 }
 
 // Fields returns the names of the fields that a group or an inventory's row may have.
@@ -58,9 +59,6 @@ func (p *Population) AllChunks() ChunkSource {
 	}
 	return p.Chunks.Over(p.kept)
 }
-
-// origin is a line of one of the files that were read.
-type origin struct{ file, line int32 }
 
 // Check finds every error that the population has against a plan. Call it before saving either.
 func (p *Population) Check(against *plan.Plan) error {
@@ -117,10 +115,10 @@ func (p *Population) locate(err error) error {
 	}
 	if f.index >= p.generated {
 		at := p.originOf(f)
-		if at.line == 0 { // It was stored before.
+		if at.Line == 0 { // It was stored before.
 			return err
 		}
-		return f.err.At(p.files[at.file], int(at.line))
+		return f.err.At(p.files[at.File], int(at.Line))
 	}
 	g := p.groups[f.name]
 	if g.line == 0 {
@@ -130,12 +128,12 @@ func (p *Population) locate(err error) error {
 	return f.err.At(g.file, cmp.Or(value.LineOf(f.culprit), value.Line, g.line))
 }
 
-func (p *Population) originOf(f *flaw) origin {
+func (p *Population) originOf(f *flaw) inventory.Origin {
 	if p.rows != nil {
 		return p.rows[f.index-p.generated]
 	}
 	if own := rowsWithin(p.news, store.Range{From: f.name, To: f.name + "\x00"}); len(own) > 0 {
-		return own[0].origin
+		return own[0].Origin
 	}
-	return origin{}
+	return inventory.Origin{}
 }

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/plan"
@@ -84,7 +85,7 @@ type reader struct {
 	sources  []Source
 	profiles map[string]*writtenProfile
 	encoder  *value.Encoder
-	gathered *Collection
+	gathered *inventory.Collection
 	// storedGroups has the sorted names of the population that is being added to.
 	storedGroups []string
 }
@@ -98,7 +99,7 @@ func newReader(sources ...Source) *reader {
 		},
 		profiles: map[string]*writtenProfile{},
 		encoder:  encoder,
-		gathered: &Collection{
+		gathered: &inventory.Collection{
 			Counts: map[string]int{}, Upstreams: encoder.Upstreams, Room: func(int64) error { return nil },
 		},
 	}
@@ -131,7 +132,7 @@ func (r *reader) read(source Source) error {
 		defer file.Close()
 		content = file
 	}
-	if IsNamed(source.Name) {
+	if inventory.IsNamed(source.Name) {
 		return r.gathered.Read(content, source.Name, len(r.files)-1)
 	}
 	if slices.Contains([]string{".xlsx", ".xls", ".ods", ".numbers"}, strings.ToLower(filepath.Ext(source.Name))) {
@@ -181,14 +182,14 @@ func (r *reader) finish() error {
 		return fault.BadInputf("the population has %d groups, and the limit is %d", len(names), MaxGroups).At(last, 0).
 			WithFix("put what tells resolvers apart in their id or owner")
 	case m.Len() > MaxResolvers:
-		return tooManyResolvers().At(last, 0)
+		return inventory.TooManyResolvers().At(last, 0)
 	}
 	return r.packRows()
 }
 
 func (r *reader) packRows() error {
-	rows := mergeBatches(r.gathered.Batches)
-	r.gathered.Batches, r.rows = nil, make([]origin, len(rows))
+	rows := inventory.Merge(r.gathered.Batches)
+	r.gathered.Batches, r.rows = nil, make([]inventory.Origin, len(rows))
 	if len(rows) == 0 {
 		return nil
 	}
@@ -197,51 +198,51 @@ func (r *reader) packRows() error {
 			if err := r.checkID(rows, i); err != nil {
 				return err
 			}
-			r.rows[i] = rows[i].origin
+			r.rows[i] = rows[i].Origin
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	chunks := store.Cut(rows, (*row).key)
-	caches := make([][]row, len(chunks))
+	chunks := store.Cut(rows, (*inventory.Row).Key)
+	caches := make([][]inventory.Row, len(chunks))
 	hasCacheGroup := slices.ContainsFunc(r.Manifest.Groups, func(g Group) bool { return r.encoder.Upstreams[g.Name] })
 	parallel.For(len(chunks), func(c int) {
 		for i := range chunks[c] {
 			row := &chunks[c][i]
-			row.number = int32(i)
-			if r.encoder.Upstreams[row.id] || hasCacheGroup && r.encoder.Upstreams[row.group] {
+			row.Number = int32(i)
+			if r.encoder.Upstreams[row.ID] || hasCacheGroup && r.encoder.Upstreams[row.Group] {
 				caches[c] = append(caches[c], *row)
 			}
 		}
 	})
 	r.Manifest.Format = Format
 	r.Manifest.Inventory = r.store(chunks)
-	r.Manifest.Caches = r.store(store.Cut(slices.Concat(caches...), (*row).key))
+	r.Manifest.Caches = r.store(store.Cut(slices.Concat(caches...), (*inventory.Row).Key))
 	return nil
 }
 
 // checkID refuses the i-th of the sorted rows if its id is taken.
-func (r *reader) checkID(rows []row, i int) error {
-	id, at := rows[i].id, rows[i].origin
-	if i > 0 && rows[i-1].id == id {
-		other := rows[i-1].origin
-		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
-			WithFix("remove or rename this row or the one %s", whereWritten(r.files[other.file], int(other.line)))
+func (r *reader) checkID(rows []inventory.Row, i int) error {
+	id, at := rows[i].ID, rows[i].Origin
+	if i > 0 && rows[i-1].ID == id {
+		other := rows[i-1].Origin
+		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.File], int(at.Line)).
+			WithFix("remove or rename this row or the one %s", whereWritten(r.files[other.File], int(other.Line)))
 	}
 	if len(r.groups) == 0 {
 		return nil
 	}
 	name, n := splitID(id)
 	if g := r.groups[name]; g != nil && n <= g.Count {
-		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.file], int(at.line)).
+		return fault.BadInputf("duplicate id %s", input.Quote(id)).At(r.files[at.File], int(at.Line)).
 			WithFix("rename this row, or the group %s that generates the same id", whereWritten(g.file, g.line))
 	}
 	return nil
 }
 
-func (r *reader) store(parts [][]row) []Chunk {
+func (r *reader) store(parts [][]inventory.Row) []Chunk {
 	if len(parts) == 0 {
 		return nil
 	}

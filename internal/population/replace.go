@@ -12,12 +12,13 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
 )
 
 // An updatedRow is a registered row, which may be empty, with the facts that updates have added to it.
 type updatedRow struct {
-	row
+	inventory.Row
 	facts facts.Set
 }
 
@@ -87,8 +88,8 @@ func (r *Roster) remainingIn(i int, updated map[string]updatedRow) (map[string]f
 			continue
 		}
 		was := facts.Record{Facts: old.facts}
-		if old.group != "" {
-			was.Registered = &facts.Row{Row: value.RowOf(old.cells), Group: old.group}
+		if old.Group != "" {
+			was.Registered = &facts.Row{Row: value.RowOf(old.Cells), Group: old.Group}
 		}
 		if overruled := r.overruled(was, record.Registered); overruled != 0 {
 			return nil, fault.BadInputf("%s: its new row changes %s, for which an update stands", input.Quote(id),
@@ -104,7 +105,7 @@ func (r *Roster) remainingIn(i int, updated map[string]updatedRow) (map[string]f
 // would not stand beside its facts.
 func (r *Roster) overruled(was facts.Record, row *facts.Row) value.FieldSet {
 	const derivedOnly = 1<<value.Assumed | 1<<value.SettingsBefore | 1<<value.SeenBefore | 1<<value.ObservedAt
-	first := cmp.Or(was.Registered, &facts.Row{Group: DefaultGroup})
+	first := cmp.Or(was.Registered, &facts.Row{Group: inventory.DefaultGroup})
 	if *first == *row {
 		return 0
 	}

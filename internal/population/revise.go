@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -41,7 +42,7 @@ type Change struct {
 // Revise returns the roster's population with other facts, and the changes in order of id.
 // It reads only the chunks in which those ids lie, and stores only the facts that are new.
 func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []Change, error) {
-	if i := slices.IndexFunc(revision.Retract, func(s Source) bool { return !IsNamed(s.Name) }); i >= 0 {
+	if i := slices.IndexFunc(revision.Retract, func(s Source) bool { return !inventory.IsNamed(s.Name) }); i >= 0 {
 		fewer, err := r.withoutPromises(ctx, revision.Retract[i])
 		if err != nil {
 			return nil, nil, err
@@ -51,7 +52,7 @@ func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []
 	}
 	sources := slices.Concat(revision.Retract, revision.Update)
 	for _, source := range sources {
-		if !IsNamed(source.Name) {
+		if !inventory.IsNamed(source.Name) {
 			return nil, nil, fault.BadInputf("an update must be an inventory").At(source.Name, 0).
 				WithFix("give a file in CSV or JSON Lines, with an id for each resolver")
 		}
@@ -156,10 +157,10 @@ func (v *reviser) readNews() error {
 	if err := v.readAll(); err != nil {
 		return err
 	}
-	v.news, v.gathered.Batches = mergeBatches(v.gathered.Batches), nil
+	v.news, v.gathered.Batches = inventory.Merge(v.gathered.Batches), nil
 	for i := range v.news {
 		rows := v.news[max(i-1, 0) : i+1]
-		if !v.adding && (rows[0].file != v.news[i].file || rows[0].given&v.news[i].given&(1<<value.ObservedAt) != 0) {
+		if !v.adding && (rows[0].File != v.news[i].File || rows[0].Given&v.news[i].Given&(1<<value.ObservedAt) != 0) {
 			rows = v.news[i : i+1]
 		}
 		if err := v.checkID(rows, len(rows)-1); err != nil {
@@ -167,22 +168,22 @@ func (v *reviser) readNews() error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.carried)) {
-		v.news = append(v.news, row{id: id})
+		v.news = append(v.news, inventory.Row{ID: id})
 	}
 	return nil
 }
 
 // rowsWithin returns those of some sorted rows that lie in a range.
-func rowsWithin(rows []row, ids store.Range) []row {
-	rows = rows[sort.Search(len(rows), func(i int) bool { return rows[i].id >= ids.From }):]
-	return rows[:sort.Search(len(rows), func(i int) bool { return ids.To != "" && rows[i].id >= ids.To })]
+func rowsWithin(rows []inventory.Row, ids store.Range) []inventory.Row {
+	rows = rows[sort.Search(len(rows), func(i int) bool { return rows[i].ID >= ids.From }):]
+	return rows[:sort.Search(len(rows), func(i int) bool { return ids.To != "" && rows[i].ID >= ids.To })]
 }
 
 // reviseChunks returns the layer of new facts. It packs them a few sheets at a time, since they are far larger before.
 func (v *reviser) reviseChunks(ctx context.Context) (store.Layer, error) {
 	v.inventory = v.from.manifest.Inventory
 	if len(v.inventory) == 0 && len(v.news) > 0 {
-		v.inventory = []Chunk{{FirstID: v.news[0].id, Users: new(int64), Stored: new(int)}}
+		v.inventory = []Chunk{{FirstID: v.news[0].ID, Users: new(int64), Stored: new(int)}}
 	}
 	v.revised = make([]revisedChunk, len(v.inventory))
 	var batches []span
@@ -196,7 +197,7 @@ func (v *reviser) reviseChunks(ctx context.Context) (store.Layer, error) {
 		batches[len(batches)-1].end, rows = i+1, rows+len(news)
 	}
 	layers := make([]store.Layer, len(batches))
-	atOnce := parallel.Affordable(batchBytes, runtime.GOMAXPROCS(0))
+	atOnce := parallel.Affordable(inventory.BatchBytes, runtime.GOMAXPROCS(0))
 	err := parallel.Limited(ctx, len(batches), atOnce, func(ctx context.Context, b int) error {
 		first, chunks := batches[b].first, v.revised[batches[b].first:batches[b].end]
 		err := parallel.Limited(ctx, len(chunks), 1+atOnce/len(batches), func(_ context.Context, i int) error {
@@ -234,12 +235,12 @@ func (v *reviser) check(ctx context.Context, changes []Change) error {
 	err = parallel.Each(ctx, (len(v.news)+ShardSize-1)/ShardSize, func(i int) error {
 		t, cells := new(table), store.NewBuilder()
 		for _, r := range v.news[i*ShardSize : min((i+1)*ShardSize, len(v.news))] {
-			row := value.RowOf(r.cells)
+			row := value.RowOf(r.Cells)
 			if row[value.Candidates] != "" {
-				row[value.Updates] = cmp.Or(row[value.Updates], opaqueValue)
+				row[value.Updates] = cmp.Or(row[value.Updates], inventory.OpaqueValue)
 			}
 			if !v.retracts(&r) {
-				t.ids = append(t.ids, r.id)
+				t.ids = append(t.ids, r.ID)
 				cells.Add(&row)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 )
 
@@ -38,15 +39,15 @@ func (v *reviser) copyCaches(ctx context.Context, changes []Change) error {
 			stale[home] = true
 		}
 	}
-	copies, newcomers := make([][]row, len(stale)), make([][]store.Entry, len(stale))
+	copies, newcomers := make([][]inventory.Row, len(stale)), make([][]store.Entry, len(stale))
 	err = parallel.Each(ctx, len(stale), func(i int) (err error) {
 		if stale[i] {
 			copies[i], newcomers[i], err = v.cachesIn(next, i)
 		}
 		return err
 	})
-	err = cmp.Or(err, v.from.eachCache(func(cache row) {
-		if home := next.chunkWith(cache.id); home >= 0 && !stale[home] && !hasLeft(changes, cache.id) {
+	err = cmp.Or(err, v.from.eachCache(func(cache inventory.Row) {
+		if home := next.chunkWith(cache.ID); home >= 0 && !stale[home] && !hasLeft(changes, cache.ID) {
 			copies[home] = append(copies[home], cache)
 		}
 	}))
@@ -56,7 +57,7 @@ func (v *reviser) copyCaches(ctx context.Context, changes []Change) error {
 	entries = append(entries, slices.Concat(newcomers...)...)
 	slices.SortFunc(entries, func(a, b store.Entry) int { return strings.Compare(a.ID, b.ID) })
 	caches := slices.Concat(copies...)
-	parts := store.Cut(caches, (*row).key)
+	parts := store.Cut(caches, (*inventory.Row).Key)
 	m.Caches = make([]Chunk, len(parts))
 	parallel.For(len(parts), func(i int) {
 		c, data := pack(parts[i])
@@ -105,7 +106,7 @@ func (v *reviser) gatherUpstreams(ctx context.Context, changes []Change) (everyw
 }
 
 // cachesIn returns the copies of the caches in one chunk of the revised inventory, and all facts about the new ones.
-func (v *reviser) cachesIn(next *Roster, i int) (copies []row, newcomers []store.Entry, _ error) {
+func (v *reviser) cachesIn(next *Roster, i int) (copies []inventory.Row, newcomers []store.Entry, _ error) {
 	p, err := next.openRecords(i)
 	if err != nil {
 		return nil, nil, err
@@ -124,16 +125,16 @@ func (v *reviser) cachesIn(next *Roster, i int) (copies []row, newcomers []store
 	return copies, newcomers, nil
 }
 
-func copyOf(id string, record facts.Record, place int) row {
-	cache := row{id: id, number: int32(place)}
+func copyOf(id string, record facts.Record, place int) inventory.Row {
+	cache := inventory.Row{ID: id, Number: int32(place)}
 	if record.Registered != nil {
-		cache.group, cache.cells = record.Registered.Group, record.Registered.Encode()
+		cache.Group, cache.Cells = record.Registered.Group, record.Registered.Encode()
 	}
 	return cache
 }
 
 // eachCache visits the roster's copies of its caches, in order of id.
-func (r *Roster) eachCache(visit func(row)) error {
+func (r *Roster) eachCache(visit func(inventory.Row)) error {
 	for i := range r.manifest.Caches {
 		p, err := r.openPart(r.manifest.Caches, nil, i)
 		if err == nil {

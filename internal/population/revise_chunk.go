@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
@@ -15,7 +16,7 @@ import (
 
 // A revisedChunk is what a revision does to one Chunk.
 type revisedChunk struct {
-	news []row
+	news []inventory.Row
 	// chunks takes its place: none if all its rows have left, and several if it has grown too large.
 	chunks  []Chunk
 	entries []store.Entry
@@ -51,10 +52,10 @@ func (v *reviser) reviseChunk(i int) error {
 	c.entries, c.changes = make([]store.Entry, 0, len(c.news)), make([]Change, 0, len(c.news))
 	for news := c.news; len(news) > 0; {
 		n := 1
-		for n < len(news) && news[n].id == news[0].id {
+		for n < len(news) && news[n].ID == news[0].ID {
 			n++
 		}
-		if err := v.reviseRow(c, p.record(news[0].id), news[:n]); err != nil {
+		if err := v.reviseRow(c, p.record(news[0].ID), news[:n]); err != nil {
 			return err
 		}
 		news = news[n:]
@@ -79,20 +80,20 @@ func (r *Roster) openWithColumns(chunks []Chunk, i int) (*part, error) {
 }
 
 // reviseRow applies the rows of one id.
-func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) error {
+func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventory.Row) error {
 	world, chunk := v.from.world, &c.chunks[0]
-	record, entry := known, store.Entry{ID: rows[0].id}
+	record, entry := known, store.Entry{ID: rows[0].ID}
 	given := &c.given
 	given.Partial = !v.adding
 	for _, r := range rows {
-		r.fill(given)
+		r.Fill(given)
 		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {
-			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
+			return value.Within(input.Quote(r.ID), err).At(v.files[r.File], int(r.Line))
 		}
 	}
 	if last := &rows[len(rows)-1]; v.retracts(last) {
 		if err := world.CheckLeft(known, record); err != nil {
-			return value.Within(input.Quote(last.id), err).At(v.files[last.file], int(last.line))
+			return value.Within(input.Quote(last.ID), err).At(v.files[last.File], int(last.Line))
 		}
 	}
 	if slices.Equal(record.Facts, known.Facts) {
@@ -132,13 +133,9 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	return c.note(change, &was, &is, outranked)
 }
 
-func (r *row) fill(given *facts.Row) {
-	given.Row = value.RowOf(r.cells)
-	given.Group, given.Unanswered = r.group, r.unanswered
-	given.Grouped = r.given&facts.GroupBit != 0
+func (v *reviser) retracts(r *inventory.Row) bool {
+	return v.carried == nil && int(r.File) <= v.retractions
 }
-
-func (v *reviser) retracts(r *row) bool { return v.carried == nil && int(r.file) <= v.retractions }
 
 func (v *reviser) apply(
 	c *revisedChunk, record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool,

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -77,51 +78,46 @@ func (r *reader) joinGroups() {
 	}
 	for _, rows := range r.gathered.Batches {
 		for i := range rows {
-			rows[i].group = cmp.Or(renamed[rows[i].group], rows[i].group)
+			rows[i].Group = cmp.Or(renamed[rows[i].Group], rows[i].Group)
 		}
 	}
 }
 
 // matchSignals gives each dated signal the id of the resolver that its source is.
 func (v *reviser) matchSignals(ctx context.Context) error {
-	known, strangers := finder{roster: v.from, listed: true}, map[string][]*row{}
+	known, strangers := finder{roster: v.from, listed: true}, map[string][]*inventory.Row{}
 	for i := range v.news {
 		r := &v.news[i]
-		if !r.isDatedSignal() {
+		if !r.IsDatedSignal() {
 			continue
 		}
-		if _, found, err := known.find(r.id); err != nil {
+		if _, found, err := known.find(r.ID); err != nil {
 			return err
 		} else if !found {
-			strangers[PlainID(r.id)] = append(strangers[PlainID(r.id)], r)
+			strangers[PlainID(r.ID)] = append(strangers[PlainID(r.ID)], r)
 		}
 	}
 	names, matched := slices.Collect(maps.Keys(strangers)), false
 	err := v.from.Sources(ctx, names, nil).Each(ctx, func(source int, listing *Shard, i int) {
 		id := string(listing.AppendID(nil, i))
 		for _, r := range strangers[names[source]] {
-			if r.given&(1<<value.Users) == 0 || PlainID(id) == names[source] { // A prefix keeps its users.
-				r.id, matched = id, true
+			if r.Given&(1<<value.Users) == 0 || PlainID(id) == names[source] { // A prefix keeps its users.
+				r.ID, matched = id, true
 			}
 		}
 	})
 	if matched {
-		slices.SortStableFunc(v.news, compareRows)
+		slices.SortStableFunc(v.news, inventory.Compare)
 	}
 	return err
 }
 
-func (r *row) isDatedSignal() bool {
-	const needed = 1<<value.ObservedAt | 1<<value.Source
-	return r.given&needed == needed && facts.IsOnlySignal(value.RowOf(r.cells)[value.Source])
-}
-
 // matchRetractions gives a retracted signal the id of its prefix, if it went there before its address had a row.
 func (v *reviser) matchRetractions(ctx context.Context) error {
-	signals := map[string][]*row{}
+	signals := map[string][]*inventory.Row{}
 	for i := range v.news {
-		if r := &v.news[i]; v.retracts(r) && r.isDatedSignal() && r.given&(1<<value.Users) == 0 {
-			signals[r.id] = append(signals[r.id], r)
+		if r := &v.news[i]; v.retracts(r) && r.IsDatedSignal() && r.Given&(1<<value.Users) == 0 {
+			signals[r.ID] = append(signals[r.ID], r)
 		}
 	}
 	names := slices.Sorted(maps.Keys(signals))
@@ -133,13 +129,13 @@ func (v *reviser) matchRetractions(ctx context.Context) error {
 	own, shared := recordReader{roster: v.from}, recordReader{roster: v.from}
 	for i, prefix := range prefixes {
 		for _, r := range signals[names[i]] {
-			if prefix != "" && !own.canRetract(r.id, r) && shared.canRetract(prefix, r) {
-				r.id = prefix
+			if prefix != "" && !own.canRetract(r.ID, r) && shared.canRetract(prefix, r) {
+				r.ID = prefix
 			}
 		}
 	}
 	if len(signals) > 0 {
-		slices.SortStableFunc(v.news, compareRows)
+		slices.SortStableFunc(v.news, inventory.Compare)
 	}
 	return cmp.Or(err, own.err, shared.err)
 }
@@ -155,7 +151,7 @@ type recordReader struct {
 }
 
 // canRetract reports whether the resolver with an id has, or had, the facts of a row.
-func (c *recordReader) canRetract(id string, r *row) bool {
+func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
 	chunk := c.roster.chunkWith(id)
 	if chunk < 0 || c.err != nil {
 		return false
@@ -171,7 +167,7 @@ func (c *recordReader) canRetract(id string, r *row) bool {
 	}
 	c.chunk, c.id = chunk, id
 	given := facts.Row{Partial: true}
-	r.fill(&given)
+	r.Fill(&given)
 	_, refusal := c.roster.world.Retract(c.record, &given)
 	return refusal == nil
 }
@@ -189,8 +185,8 @@ func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 		return err
 	}
 	row := rowsWithin(v.news, store.Range{From: id})[0]
-	return fault.BadInputf("%s is new, but the run has %s", input.Quote(row.id), input.Quote(known)).
-		At(v.files[row.file], int(row.line)).WithFix("write the id as the run has it")
+	return fault.BadInputf("%s is new, but the run has %s", input.Quote(row.ID), input.Quote(known)).
+		At(v.files[row.File], int(row.Line)).WithFix("write the id as the run has it")
 }
 
 // respelled finds the first of some ids that the roster has only in another spelling. It overwrites the list.

@@ -7,18 +7,19 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
 // A Chunk sums up its rows, so that most questions about a population need none of them.
 
-func pack(rows []row) (Chunk, []byte) {
+func pack(rows []inventory.Row) (Chunk, []byte) {
 	stored := make([]store.Row, len(rows))
 	for i, r := range rows {
-		stored[i] = store.Row{ID: r.id, Group: r.group, Cells: r.cells, Place: r.number}
+		stored[i] = store.Row{ID: r.ID, Group: r.Group, Cells: r.Cells, Place: r.Number}
 	}
-	c := Chunk{FirstID: strings.Clone(rows[0].id), Rows: len(rows)}
+	c := Chunk{FirstID: strings.Clone(rows[0].ID), Rows: len(rows)}
 	data := store.Pack(stored, func(columns *store.Columns) {
 		c.Users, c.Assumed = totalUsers(&columns[value.Users]), countAssumed(columns)
 		c.Earliest = earliestIn(columns)

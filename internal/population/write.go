@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -151,12 +152,12 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	headings := []string{columnNames[columnID], columnNames[columnGroup]}
+	headings := []string{inventory.ColumnNames[inventory.ColumnID], inventory.ColumnNames[inventory.ColumnGroup]}
 	for _, f := range fields {
-		headings = append(headings, columnNames[f])
+		headings = append(headings, inventory.ColumnNames[f])
 	}
 	if unlike {
-		headings = append(headings, NoTotals)
+		headings = append(headings, inventory.NoTotals)
 	}
 	parts := make([][]byte, 1+len(r.manifest.Inventory))
 	parts[0] = []byte(strings.Join(headings, ",") + "\n")
@@ -179,8 +180,9 @@ func (r *Roster) survey(ctx context.Context) (fields []int, unlike bool, _ error
 		for f := range t.columns {
 			used[f].CompareAndSwap(false, len(t.columns[f].Values) > 0)
 		}
-		first := shapeOf(r.manifest.Inventory[0].FirstID)
-		odd.CompareAndSwap(false, slices.ContainsFunc(t.ids, func(id string) bool { return shapeOf(id) != first }))
+		first := inventory.ShapeOf(r.manifest.Inventory[0].FirstID)
+		isOdd := func(id string) bool { return inventory.ShapeOf(id) != first }
+		odd.CompareAndSwap(false, slices.ContainsFunc(t.ids, isOdd))
 		return nil
 	})
 	for f := range used {
@@ -207,14 +209,14 @@ func (r *Roster) writeChunk(chunk int, fields []int, width int) ([]byte, error) 
 			if err != nil {
 				return nil, err
 			}
-			texts[f] = append(texts[f], guardedValue(f, &value))
+			texts[f] = append(texts[f], inventory.GuardedValue(f, &value))
 		}
 	}
 	var out bytes.Buffer
 	var cells []string
 	table := csv.NewWriter(&out)
 	for i, id := range t.ids {
-		cells = append(cells[:0], guarded(id), guarded(r.groupNames[t.groups[i]]))
+		cells = append(cells[:0], inventory.Guarded(id), inventory.Guarded(r.groupNames[t.groups[i]]))
 		for _, f := range fields {
 			cells = append(cells, texts[f][t.columns[f].Pick(i)])
 		}
@@ -225,27 +227,4 @@ func (r *Roster) writeChunk(chunk int, fields []int, width int) ([]byte, error) 
 	}
 	table.Flush()
 	return slices.Clone(out.Bytes()), table.Error()
-}
-
-// cellText writes a name as it is, a list of names with spaces between them, and all else in brackets.
-func cellText(n *value.Node) string {
-	var words []string
-	for _, item := range n.Children {
-		if item.Shape == value.Scalar && value.PlainWord.MatchString(item.Text) && !value.IsNone(item.Text) &&
-			item.Text != "null" {
-			words = append(words, item.Text)
-		}
-	}
-	switch {
-	case n.Shape == value.Scalar:
-		return n.Text
-	case n.Shape != value.Sequence || len(n.Children) == 0:
-	case n.Name == value.FieldNames[value.Upstream]:
-		if !isFlow(value.Upstream, n.Flow()) { // A name may have brackets of its own, but not quotes inside them.
-			return `["` + n.Children[0].Text + `"]`
-		}
-	case len(words) == len(n.Children):
-		return strings.Join(words, " ")
-	}
-	return n.Flow()
 }

@@ -1,4 +1,4 @@
-package population
+package inventory
 
 import (
 	"bufio"
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -17,57 +18,14 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
-
-// DefaultGroup is the group of a row that names none.
-const DefaultGroup = facts.DefaultGroup
 
 // blockBytes is how much of an inventory one core reads at a time, and the limit on one row.
 const blockBytes = 1 << 20
 
-// batchBytes is about what a core holds while it reads a block.
-const batchBytes = 8 * blockBytes
-
-// row is one resolver of an inventory.
-type row struct {
-	id, group string
-	// cells is what encoder.cell wrote for its fields.
-	cells string
-	origin
-	// number is its position in its chunk of the inventory.
-	number int32
-	// unanswered is set if it is opaque only because it left its software blank.
-	unanswered bool
-	// given holds the fields and the group that its file fills in, even with their defaults.
-	given value.FieldSet
-}
-
-func (r *row) key() string { return r.id }
-
-// An inventory has these columns beside the fields of a resolver.
-const (
-	columnID = value.FieldCount + iota
-	columnGroup
-	columnCount
-	columnIgnored = -1
-)
-
-var columnNames = append(slices.Clone(value.FieldNames), "id", "group")
-
-// columnFor returns the column that a heading names. One that starts with # is the user's own.
-func columnFor(heading string) (int, *fault.Error) {
-	if strings.HasPrefix(heading, "#") {
-		return columnIgnored, nil
-	}
-	column := value.IndexOf(heading, columnNames)
-	if column < 0 {
-		err := input.Unknown("field", heading, columnNames)
-		return 0, err.WithFix("%s", cmp.Or(err.Fix, "remove it, or start its name with # to have it ignored"))
-	}
-	return column, nil
-}
+// BatchBytes is about what a core holds while it reads a block.
+const BatchBytes = 8 * blockBytes
 
 // format is a way of writing an inventory.
 type format interface {
@@ -87,7 +45,7 @@ func IsNamed(name string) bool { return formatOf(name) != nil }
 func (c *Collection) Read(content io.Reader, name string, file int) error {
 	f := formatOf(name)
 	workers := parallel.NewGroup()
-	workers.SetLimit(parallel.Affordable(batchBytes, runtime.GOMAXPROCS(0)))
+	workers.SetLimit(parallel.Affordable(BatchBytes, runtime.GOMAXPROCS(0)))
 	batchesBefore, rowsBefore := len(c.Batches), c.total.Load()
 	var read progress
 	var asksSoftware atomic.Bool
@@ -99,7 +57,7 @@ func (c *Collection) Read(content io.Reader, name string, file int) error {
 			defer done()
 			b := idle.Get().(*batch)
 			defer idle.Put(b)
-			b.begin(origin{int32(file), int32(linesBefore)})
+			b.begin(Origin{int32(file), int32(linesBefore)})
 			err := f.rows(block, b)
 			if err != nil {
 				err.Line += linesBefore
@@ -107,7 +65,7 @@ func (c *Collection) Read(content io.Reader, name string, file int) error {
 			asksSoftware.CompareAndSwap(false, b.asksSoftware)
 			full := c.Add(b.sorted(), b.Upstreams)
 			if err == nil && c.total.Load() > value.MaxResolvers {
-				err = tooManyResolvers()
+				err = TooManyResolvers()
 			}
 			read.note(err, full != nil)
 			return full
@@ -195,7 +153,7 @@ func replaceLoneReturns(block []byte) {
 // A Collection holds the rows of any number of inventories.
 type Collection struct {
 	// Batches holds the rows, each batch sorted by id, and Counts counts them by group.
-	Batches [][]row
+	Batches [][]Row
 	Counts  map[string]int
 	// Upstreams gains the names that the rows give as upstreams.
 	Upstreams map[string]bool
@@ -207,10 +165,10 @@ type Collection struct {
 }
 
 // Add takes a sorted batch, from any goroutine. It fails if there is no room for the copy that Merge will make.
-func (c *Collection) Add(rows []row, upstreams map[string]bool) error {
+func (c *Collection) Add(rows []Row, upstreams map[string]bool) error {
 	counts := map[string]int{}
 	for _, row := range rows {
-		counts[row.group]++
+		counts[row.Group]++
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -219,7 +177,7 @@ func (c *Collection) Add(rows []row, upstreams map[string]bool) error {
 		c.Counts[strings.Clone(group)] += count
 	}
 	maps.Copy(c.Upstreams, upstreams)
-	return c.Room(c.total.Add(int64(len(rows))) * int64(unsafe.Sizeof(row{})))
+	return c.Room(c.total.Add(int64(len(rows))) * int64(unsafe.Sizeof(Row{})))
 }
 
 // progress is how the reading of one file stands, as its blocks finish.
@@ -244,4 +202,36 @@ func (p *progress) failed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.err != nil || p.full
+}
+
+// settleUnanswered makes the rows of one file opaque that say neither what they run nor how they update, if the
+// file asks for the software. The default, a flawless RFC 5011 resolver, must not stand in for a missing answer.
+func settleUnanswered(batches [][]Row, asked bool) {
+	cell := string(value.AppendCell(nil, value.Updates, OpaqueValue))
+	parallel.For(len(batches), func(b int) {
+		for i := range batches[b] {
+			r := &batches[b][i]
+			r.Unanswered = asked && r.Given&(1<<value.Software|1<<value.Updates) == 0
+			if r.Unanswered {
+				r.Cells += cell
+			}
+		}
+	})
+}
+
+// formatOf returns nil if the file's name is not that of an inventory.
+func formatOf(name string) format {
+	switch strings.ToLower(filepath.Ext(name)) {
+	case ".csv", ".tsv", ".txt":
+		return &csvFormat{}
+	case ".jsonl", ".ndjson":
+		return jsonLines{}
+	}
+	return nil
+}
+
+// TooManyResolvers is the error for more than value.MaxResolvers.
+func TooManyResolvers() *fault.Error {
+	return fault.BadInputf("the population is over the limit of %d million resolvers", value.MaxResolvers/1_000_000).
+		WithFix("rehearse it in parts")
 }

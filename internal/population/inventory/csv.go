@@ -1,4 +1,4 @@
-package population
+package inventory
 
 import (
 	"bytes"
@@ -68,12 +68,12 @@ func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
 			continue
 		}
 		r := b.sorted()[0]
-		resolver := !strings.Contains(r.id, " ") && strings.ContainsAny(r.id, "0123456789.")
-		for field := range value.Cells(r.cells) {
-			resolver = resolver || field != value.Owner || !strings.Contains(r.id, " ")
+		resolver := !strings.Contains(r.ID, " ") && strings.ContainsAny(r.ID, "0123456789.")
+		for field := range value.Cells(r.Cells) {
+			resolver = resolver || field != value.Owner || !strings.Contains(r.ID, " ")
 		}
 		if resolver {
-			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.id)).
+			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.ID)).
 				At("", i+1).
 				WithFix("move the headings to the top, or remove this line if it is a title")
 		}
@@ -92,7 +92,7 @@ func (f *csvFormat) readHeadings(line int) *fault.Error {
 		case err != nil:
 			return err.At("", line)
 		case column >= 0 && slices.Contains(f.columns, column):
-			return fault.BadInputf("there are two columns %s", input.Quote(columnNames[column])).At("", line).
+			return fault.BadInputf("there are two columns %s", input.Quote(ColumnNames[column])).At("", line).
 				WithFix("remove one")
 		}
 		f.columns = append(f.columns, column)
@@ -222,47 +222,4 @@ func (f *csvFormat) swallowsRows(record []string) bool {
 		}
 	}
 	return whole > 1
-}
-
-// guarded marks a cell as text, as spreadsheets do, if one would run it or if it would pass for a heading.
-func guarded(cell string) string {
-	if needsGuard(cell) {
-		return "'" + cell
-	}
-	return cell
-}
-
-// unguarded undoes guarded.
-func unguarded(cell string) string {
-	if cell[0] == '\'' && needsGuard(cell) {
-		return strings.TrimSpace(cell[1:])
-	}
-	return cell
-}
-
-// guardedValue also marks the name null, which would otherwise be read as the default.
-func guardedValue(column int, n *value.Node) string {
-	if n.Shape == value.Scalar && isNullName(column, n.Text) {
-		return "'" + n.Text
-	}
-	return guarded(cellText(n))
-}
-
-// setCell undoes guardedValue.
-func (b *batch) setCell(column int, cell string) *fault.Error {
-	if cell[0] == '\'' && isNullName(column, cell) {
-		return b.set(column, &value.Node{Shape: value.Scalar, Text: cell[1:]})
-	}
-	return b.setText(column, unguarded(cell))
-}
-
-// isNullName reports whether some text is null, after any apostrophes, in a column of keys, sites or resolvers.
-func isNullName(column int, text string) bool {
-	return strings.TrimLeft(text, "'") == "null" &&
-		slices.Contains([]int{value.Anchors, value.Learned, value.Upstream, value.Site}, column)
-}
-
-func needsGuard(cell string) bool {
-	cell = strings.TrimLeft(cell, "'")
-	return display.IsFormula(cell) || isIDHeading(cell)
 }

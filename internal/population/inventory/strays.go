@@ -1,4 +1,4 @@
-package population
+package inventory
 
 import (
 	"cmp"
@@ -15,9 +15,6 @@ import (
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
-
-// A saved sheet often has rows that are no resolvers: totals, comments, a footer. Each would
-// pass for a healthy resolver, and a row of totals would halve the share of users that fail.
 
 var totalWords = []string{"total", "totals", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"}
 
@@ -53,8 +50,8 @@ func checkStray(id string) *fault.Error {
 }
 
 // eachRow visits the rows of a file in no particular order.
-func eachRow(batches [][]row) iter.Seq[*row] {
-	return func(yield func(*row) bool) {
+func eachRow(batches [][]Row) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
 		for _, rows := range batches {
 			for i := range rows {
 				if !yield(&rows[i]) {
@@ -66,7 +63,7 @@ func eachRow(batches [][]row) iter.Seq[*row] {
 }
 
 // anyRow reports whether a row of a file passes a test. It looks on all cores.
-func anyRow(batches [][]row, test func(*row) bool) bool {
+func anyRow(batches [][]Row, test func(*Row) bool) bool {
 	var found atomic.Bool
 	parallel.For(len(batches), func(b int) {
 		for r := range eachRow(batches[b : b+1]) {
@@ -79,29 +76,29 @@ func anyRow(batches [][]row, test func(*row) bool) bool {
 	return found.Load()
 }
 
-func (r *row) isPhrase() bool { return strings.Contains(r.id, " ") }
+func (r *Row) isPhrase() bool { return strings.Contains(r.ID, " ") }
 
 // checkCaptions refuses a row that has only an id of several words, if most others have a field and a one-word id.
-func checkCaptions(batches [][]row) *fault.Error {
-	if !anyRow(batches, func(r *row) bool { return r.given == 0 && r.isPhrase() }) {
+func checkCaptions(batches [][]Row) *fault.Error {
+	if !anyRow(batches, func(r *Row) bool { return r.Given == 0 && r.isPhrase() }) {
 		return nil
 	}
-	var first *row
+	var first *Row
 	lead := 0
 	for r := range eachRow(batches) {
 		switch {
-		case r.given != 0 && !r.isPhrase():
+		case r.Given != 0 && !r.isPhrase():
 			lead++
-		case r.given != 0 || !r.isPhrase():
+		case r.Given != 0 || !r.isPhrase():
 			lead--
-		case first == nil || r.line < first.line:
+		case first == nil || r.Line < first.Line:
 			first = r
 		}
 	}
 	if first == nil || lead <= 0 {
 		return nil
 	}
-	return caption(first.id).At("", int(first.line))
+	return caption(first.ID).At("", int(first.Line))
 }
 
 func caption(text string) *fault.Error {
@@ -118,30 +115,30 @@ func totalsRow(label string) *fault.Error {
 const NoTotals = "# no totals"
 
 // checkTotals finds a row of totals whatever its label.
-func checkTotals(batches [][]row) *fault.Error {
+func checkTotals(batches [][]Row) *fault.Error {
 	if found := cmp.Or(lastIfTotal(batches), labelledSum(batches)); found != nil {
-		return totalsRow(found.id).At("", int(found.line))
+		return totalsRow(found.ID).At("", int(found.Line))
 	}
 	return nil
 }
 
 // lastIfTotal returns the last row that has users, if its id is unlike those above it and it has their sum.
-func lastIfTotal(batches [][]row) *row {
-	var last *row
+func lastIfTotal(batches [][]Row) *Row {
+	var last *Row
 	for r := range eachRow(batches) {
-		if r.given&(1<<value.Users) != 0 && (last == nil || r.line > last.line) {
+		if r.Given&(1<<value.Users) != 0 && (last == nil || r.Line > last.Line) {
 			last = r
 		}
 	}
 	if last == nil {
 		return nil
 	}
-	shape := shapeOf(last.id)
+	shape := ShapeOf(last.ID)
 	var above tally
 	for r := range eachRow(batches) {
 		switch {
-		case r.line >= last.line, r.given == 0 && r.isPhrase():
-		case shapeOf(r.id) == shape:
+		case r.Line >= last.Line, r.Given == 0 && r.isPhrase():
+		case ShapeOf(r.ID) == shape:
 			return nil
 		default:
 			above.add(r)
@@ -155,8 +152,8 @@ func lastIfTotal(batches [][]row) *row {
 
 // labelledSum returns the first row whose id has several words, which says nothing but its users and its owner,
 // and which has the sum of the rows of one word: of all, or of those right above or below it.
-func labelledSum(batches [][]row) *row {
-	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<value.Owner|facts.GroupBit) == 1<<value.Users }
+func labelledSum(batches [][]Row) *Row {
+	suspect := func(r *Row) bool { return r.isPhrase() && r.Given&^(1<<value.Owner|facts.GroupBit) == 1<<value.Users }
 	if !anyRow(batches, suspect) {
 		return nil
 	}
@@ -169,7 +166,7 @@ func labelledSum(batches [][]row) *row {
 	if all.rows == 0 {
 		return nil
 	}
-	rows := slices.SortedFunc(eachRow(batches), func(a, b *row) int { return cmp.Compare(a.line, b.line) })
+	rows := slices.SortedFunc(eachRow(batches), func(a, b *Row) int { return cmp.Compare(a.Line, b.Line) })
 	sumsBlock := func(at, step int) bool {
 		var block tally
 		for i := at + step; i >= 0 && i < len(rows) && !rows[i].isPhrase(); i += step {
@@ -188,21 +185,22 @@ func labelledSum(batches [][]row) *row {
 // A tally adds up some rows as a spreadsheet would.
 type tally struct{ rows, users int64 }
 
-func (t *tally) add(r *row) { t.rows, t.users = t.rows+1, t.users+r.statedUsers() }
+func (t *tally) add(r *Row) { t.rows, t.users = t.rows+1, t.users+r.statedUsers() }
 
-func (t *tally) isSummedBy(r *row) bool {
+func (t *tally) isSummedBy(r *Row) bool {
 	return t.rows > 1 && t.users > 0 && t.users == r.statedUsers()
 }
 
-func shapeOf(id string) [3]bool {
+// ShapeOf says whether an id has letters, digits and spaces. A row of totals is unlike the others in that.
+func ShapeOf(id string) [3]bool {
 	return [3]bool{
 		strings.ContainsFunc(id, unicode.IsLetter), strings.ContainsAny(id, "0123456789."), strings.Contains(id, " "),
 	}
 }
 
 // statedUsers is what a spreadsheet would add up: 0 unless the row has a plain number.
-func (r *row) statedUsers() int64 {
-	for field, stored := range value.Cells(r.cells) {
+func (r *Row) statedUsers() int64 {
+	for field, stored := range value.Cells(r.Cells) {
 		if in := value.CursorAt(stored); field == value.Users && value.Op(in.Byte()) == value.OpNumber {
 			return in.Int()
 		}
