@@ -15,11 +15,3 @@ func (r *Roster) MayBeCache(index int) bool {
 	_, named := r.caches[index]
 	return named || index < r.generated
 }
-
-// Upstreams returns the indexes of the caches that a resolver asks. It goes by the first candidate, as load does.
-func (r *Resolver) Upstreams() []int {
-	if len(r.Behaviours) == 0 {
-		return nil
-	}
-	return r.Behaviours[0].Upstreams
-}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -12,22 +13,6 @@ import (
 // A row has a resolver's latest settings, and settings_before the values that it was seen with earlier. Each changed
 // at some time between two dates, its gap. The change is tried at either end of the gap, and carried out like a mend.
 // No day in between is tried: risk.go bounds what those could add.
-
-// A change gives one setting, from a second on, the value that it has in a behaviour.
-type change struct {
-	at    int64
-	field int
-	to    *Behaviour
-}
-
-// At returns the behaviour as its mends have left it in a second.
-func (b *Behaviour) At(second int64) *Behaviour {
-	then := b
-	for i := 0; i < len(b.Mends) && b.Mends[i].At <= second; i++ {
-		then = &b.Mends[i].Then
-	}
-	return then
-}
 
 // A timing has a bit for each setting whose better values last as long as they can. Of the others, the worse ones do.
 type timing value.FieldSet
@@ -85,7 +70,7 @@ func (d *drawing) resized() bool {
 }
 
 // rewind gives a candidate's behaviour its first settings, and returns the changes in order.
-func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []change) {
+func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []life.Change) {
 	list := d.field(value.SettingsBefore)
 	if list.count == 0 {
 		return nil
@@ -100,16 +85,16 @@ func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []cha
 			recipe, from := v.over(d.recipeOf(candidate)), new(Behaviour)
 			recipe[f] = e.value
 			d.as(recipe).settings(from)
-			if order := cmp.Compare(to.harm(f), from.harm(f)); order != 0 {
+			if order := cmp.Compare(to.Harm(f), from.Harm(f)); order != 0 {
 				at := v.timeOfChange(f, e.at, min(e.changedBy, since), order > 0)
-				changes = append(changes, change{at, f, to})
-				b.setExactly(f, from)
+				changes = append(changes, life.Change{At: at, Field: f, To: to})
+				b.SetExactly(f, from)
 			}
 			to, since = from, e.at
 		}
 	}
 	slices.Reverse(changes)
-	slices.SortStableFunc(changes, func(x, y change) int { return cmp.Compare(x.at, y.at) })
+	slices.SortStableFunc(changes, func(x, y life.Change) int { return cmp.Compare(x.At, y.At) })
 	return changes
 }
 
@@ -195,48 +180,4 @@ func (d *drawing) recipeOf(candidate int) recipe {
 		}
 	}
 	return *d.recipe
-}
-
-// harm orders the values of a setting from the best.
-func (b *Behaviour) harm(field int) int64 {
-	count := func(fault bool) int64 {
-		if fault {
-			return 1
-		}
-		return 0
-	}
-	return [value.FieldCount]int64{
-		value.Validation: int64(b.Validation), value.State: int64(b.State),
-		value.ClockOffset: max(2*b.ClockOffset, 1-2*b.ClockOffset),
-		value.ClockDrift:  max(2*b.ClockDriftPPB, 1-2*b.ClockDriftPPB),
-		value.TCP:         count(!b.TCP) + count(b.RefusesTCP), value.Fragments: count(!b.Fragments),
-		value.Loss: b.LossPPB, value.RepairAfter: cmp.Or(b.RepairAfter, keyset.Never),
-		value.EDNS: -int64(b.EDNS), value.MTU: -int64(b.Unfragmented()),
-	}[field]
-}
-
-// setExactly is set for what no promise can do: give clients TCP again, or start to follow RFC 5011.
-func (b *Behaviour) setExactly(field int, to *Behaviour) {
-	switch field {
-	case value.TCP:
-		b.RefusesTCP = false
-	case value.Updates:
-		b.Updates = to.Updates
-	}
-	b.set(field, to)
-}
-
-// undergo adds the changes up to a second to the behaviour's mends, and returns the others.
-func (b *Behaviour) undergo(changes []change, until int64) []change {
-	for ; len(changes) > 0 && changes[0].at <= until; changes = changes[1:] {
-		was := b.At(keyset.Never)
-		m := Mended{At: changes[0].at, Then: *was, Fact: true}
-		is := &m.Then
-		is.Mends = nil
-		is.setExactly(changes[0].field, changes[0].to)
-		onPath := slices.Contains([]int{value.TCP, value.Fragments, value.Loss, value.MTU}, changes[0].field)
-		m.Restarts = !onPath && is.RepairAfter == was.RepairAfter || is.RefusesTCP != was.RefusesTCP
-		b.Mends = append(b.Mends, m)
-	}
-	return changes
 }

@@ -50,10 +50,10 @@ func (r *cellReader) stated(i int) facts.Stated {
 // spans reports whether some sorted observations have one, or two like it on either side of it.
 func spans(all []Observation, o Observation) bool {
 	i := sort.Search(len(all), func(i int) bool { return all[i].At >= o.At })
-	for i+1 < len(all) && all[i+1].At == o.At && !all[i].showsAs(o) { // An undated look shares the first second.
+	for i+1 < len(all) && all[i+1].At == o.At && !all[i].ShowsAs(o) { // An undated look shares the first second.
 		i++
 	}
-	return i < len(all) && all[i].showsAs(o) && (all[i].At == o.At || i > 0 && all[i-1].showsAs(o))
+	return i < len(all) && all[i].ShowsAs(o) && (all[i].At == o.At || i > 0 && all[i-1].ShowsAs(o))
 }
 
 // seenWithin reports whether the i-th resolver was looked at within a span. Its row has only the first and the last

@@ -1,10 +1,10 @@
 package population
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -86,7 +86,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 				}
 				as.recipe = &earlier
 			}
-			b := r.addBehaviour()
+			b := r.AddBehaviour()
 			as.settings(b)
 			b.Earlier, b.Bounds = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{}), v.risk
 			b.Retimed = retimed
@@ -110,15 +110,6 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			add(&as)
 		}
 	}
-}
-
-// addBehaviour lengthens Behaviours, keeping the slices of an earlier draw for reuse.
-func (r *Resolver) addBehaviour() *Behaviour {
-	n := len(r.Behaviours)
-	r.Behaviours = slices.Grow(r.Behaviours, 1)[:n+1]
-	r.Behaviours[n].Users = r.Users
-	r.Behaviours[n].Only, r.Behaviours[n].Meets = keyset.Span{}, [MaxUpstreams]uint8{}
-	return &r.Behaviours[n]
 }
 
 // field returns a candidate's own value for a resolver's field.
@@ -149,7 +140,7 @@ func (d *drawing) users() int64 {
 // schedules are the dear part of a behaviour.
 func (d *drawing) schedules(b *Behaviour) {
 	d.installs(b)
-	b.dropConfirmations()
+	b.DropConfirmations()
 	d.outages(b)
 	d.restarts(b)
 }
@@ -165,7 +156,7 @@ func (d *drawing) settings(b *Behaviour) {
 		b.Updates = Package
 	}
 	o := d.observation(d.field(value.ObservedAt), d.field(value.Anchors), d.field(value.Learned), b.Learned)
-	b.setObservation(o)
+	b.SetObservation(o)
 	b.Confirmed, b.ConfirmedAt = false, 0
 	if o.AsForecast {
 		b.Confirmed, b.ConfirmedAt = true, o.At
@@ -243,20 +234,14 @@ func (d *drawing) installs(b *Behaviour) {
 		}
 		imaged = imaged || install.At < 0
 	}
-	sortInstalls(b.Installs)
+	life.SortInstalls(b.Installs)
 	d.seenBefore(b, imaged)
 }
 
 func (d *drawing) install(entry place) Install {
 	return Install{
-		d.number(d.child(entry, value.InstallAt), keyset.Never),
-		d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners),
-	}
-}
-
-func sortInstalls(installs []Install) {
-	if len(installs) > 1 {
-		slices.SortStableFunc(installs, func(x, y Install) int { return cmp.Compare(x.At, y.At) })
+		At:      d.number(d.child(entry, value.InstallAt), keyset.Never),
+		Anchors: d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners),
 	}
 }
 

@@ -33,32 +33,6 @@ var mendable = slices.Sorted(slices.Values([]int{
 	value.ClockOffset, value.ClockDrift, value.TCP, value.Fragments, value.Loss,
 }))
 
-// set takes over one field of a mend or a change, if that is a setting.
-func (b *Behaviour) set(field int, promised *Behaviour) {
-	switch field {
-	case value.RepairAfter:
-		b.RepairAfter = promised.RepairAfter
-	case value.Validation:
-		b.Validation = promised.Validation
-	case value.State:
-		b.State = promised.State
-	case value.ClockOffset:
-		b.ClockOffset = promised.ClockOffset
-	case value.ClockDrift:
-		b.ClockDriftPPB = promised.ClockDriftPPB
-	case value.TCP:
-		b.TCP, b.RefusesTCP = promised.TCP, promised.RefusesTCP || b.RefusesTCP && !promised.TCP
-	case value.Fragments:
-		b.Fragments = promised.Fragments
-	case value.Loss:
-		b.LossPPB = promised.LossPPB
-	case value.EDNS:
-		b.EDNS = promised.EDNS
-	case value.MTU:
-		b.MTU = promised.MTU
-	}
-}
-
 // readMend reads one item of a file's mends.
 func (r *reader) readMend(v input.Value) {
 	known := append([]string{"owners"}, value.NamesOf(value.MendTerms.Fields)...)

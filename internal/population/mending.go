@@ -1,11 +1,11 @@
 package population
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -100,9 +100,9 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
-		b.holdOnly(max(v.holds.From, b.settledAfter(known, timeline)), b.settledAfter(v.holds.To, timeline))
+		b.HoldOnly(max(v.holds.From, b.SettledAfter(known, timeline)), b.SettledAfter(v.holds.To, timeline))
 		if v.risk != (keyset.Span{}) {
-			b.holdOnly(v.risk.From+1, b.nextSeen(v.risk.To))
+			b.HoldOnly(v.risk.From+1, b.NextSeen(v.risk.To))
 			if v.cutOff || d.as(v.over(d.recipeOf(candidate))).hasNoBound(v.risk) {
 				b.LossPPB = draw.Billion // It fails, and so do its clients.
 				continue
@@ -117,13 +117,13 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		}
 		changes := d.rewind(b, candidate, v)
 		for p := range promises {
-			changes = b.undergo(changes, promises[p].from)
+			changes = b.Undergo(changes, promises[p].from)
 			first = min(first, promises[p].change(b, d))
 		}
-		b.undergo(changes, keyset.Never)
-		b.storeOldKeys(promises, s.roster.timeline.Origin)
+		b.Undergo(changes, keyset.Never)
+		b.StoreOldKeys(undatedKeys(promises), s.roster.timeline.Origin)
 		if v.risk != (keyset.Span{}) {
-			b.forgoHelp()
+			b.ForgoHelp()
 		}
 	}
 	if first >= s.roster.timeline.End {
@@ -132,34 +132,21 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 	return first
 }
 
-// outranked reports whether the resolver was observed after something was to be done to it.
-func (b *Behaviour) outranked(promised int64) bool { return b.lastSeen() > promised }
-
-func (b *Behaviour) lastSeen() int64 {
-	switch {
-	case b.Confirmed:
-		return b.ConfirmedAt
-	case b.Observed:
-		return b.ObservedAt
-	}
-	return keyset.Always
-}
-
 // spread delays a resolver's own installs and scheduled restarts, apart from those that are over.
 func (p *promise) spread(b *Behaviour) (from int64) {
 	if !p.spreads {
 		return keyset.Never
 	}
 	from = p.from
-	if b.outranked(from) {
-		from = b.lastSeen() + 1
+	if b.Outranked(from) {
+		from = b.LastSeen() + 1
 	}
 	for i, install := range b.Installs {
 		if install.At >= from {
 			b.Installs[i].At += p.delay
 		}
 	}
-	b.Restarts.delay(from, p.delay)
+	b.Restarts.Delay(from, p.delay)
 	return from
 }
 
@@ -168,54 +155,39 @@ func (p *promise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
 	if p.images {
-		installs = append([]Install{{p.from, p.values.Anchors}}, installs...)
+		installs = append([]Install{{At: p.from, Anchors: p.values.Anchors}}, installs...)
 	}
 	for _, install := range installs {
 		install.At = max(install.At, p.from)
-		if b.outranked(install.At) {
+		if b.Outranked(install.At) {
 			continue
 		}
 		first = min(first, install.At)
 		if install.At == keyset.Always {
-			install.At = b.afterFirstImage()
+			install.At = b.AfterFirstImage()
 		}
 		b.Installs = append(b.Installs, install)
 	}
-	sortInstalls(b.Installs)
+	life.SortInstalls(b.Installs)
 	return first
-}
-
-// afterFirstImage returns the date of an install that has none: after the resolver has made a state of its own image,
-// and after its own installs, as far as those come before the plan's start.
-func (b *Behaviour) afterFirstImage() int64 {
-	at := keyset.Always
-	if b.Born < 0 {
-		at = min(b.Born+1, -1)
-	}
-	for _, install := range b.Installs {
-		if install.At < 0 {
-			at = max(at, install.At)
-		}
-	}
-	return at
 }
 
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
 // has no use for them.
 func (p *promise) change(b *Behaviour, d *drawing) (at int64) {
 	was := b.At(keyset.Never)
-	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.outranked(p.from)
+	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.Outranked(p.from)
 	m.Then.Mends = nil
 	for _, f := range p.fields {
 		// How soon an owner repairs a failure is the one thing that no observation shows.
 		if (!outranked || f == value.RepairAfter) && !d.datesAfter(f, p.from) {
-			m.Then.set(f, &p.values)
+			m.Then.Set(f, &p.values)
 		}
 	}
 	if outranked {
 		m.Keys = 0
 	}
-	m.Restarts = m.Keys != 0 || !m.Then.configuredAs(was)
+	m.Restarts = m.Keys != 0 || !m.Then.ConfiguredAs(was)
 	switch {
 	case !m.Restarts && m.Then.RepairAfter == was.RepairAfter:
 		return keyset.Never
@@ -223,49 +195,16 @@ func (p *promise) change(b *Behaviour, d *drawing) (at int64) {
 		b.Mends = append(b.Mends, m)
 	default:
 		*b = m.Then
-		b.addKeys(m.Keys)
+		b.AddKeys(m.Keys)
 	}
 	return m.At
 }
 
-// configuredAs compares the settings that take a restart to change.
-func (b *Behaviour) configuredAs(other *Behaviour) bool {
-	return b.Validation == other.Validation && b.State == other.State &&
-		b.ClockOffset == other.ClockOffset && b.ClockDriftPPB == other.ClockDriftPPB &&
-		b.TCP == other.TCP && b.RefusesTCP == other.RefusesTCP &&
-		b.Fragments == other.Fragments && b.LossPPB == other.LossPPB
-}
-
-// addKeys puts keys into the image and the stored state with which the resolver starts.
-func (b *Behaviour) addKeys(keys keyset.Keys) {
-	accepted, _ := b.Stored()
-	b.Anchors |= keys
-	for i := range b.Installs {
-		if b.Installs[i].At < 0 {
-			b.Installs[i].Anchors |= keys
-		}
-	}
-	b.Learned = slices.DeleteFunc(b.Learned, func(l Learned) bool { return l.Key&keys != 0 })
-	for ; keys != 0 && accepted != 0; keys &= keys - 1 {
-		b.Learned = append(b.Learned, Learned{keys & -keys, keyset.Always})
-	}
-}
-
-// storeOldKeys has the keys of promises without a date in a state that no row shows. From its image alone, a program
-// stores no key that is yet to be published.
-func (b *Behaviour) storeOldKeys(promises []promise, origin int64) {
-	var keys keyset.Keys
+func undatedKeys(promises []promise) (keys keyset.Keys) {
 	for p := range promises {
 		if promises[p].from == keyset.Always {
 			keys |= promises[p].keys
 		}
 	}
-	accepted, _ := b.Stored()
-	if keys == 0 || accepted != 0 || b.outranked(keyset.Always) || b.Updates != Automatic || b.Born >= origin {
-		return
-	}
-	m := Mended{At: origin, Keys: keys, Then: *b.At(origin - 1)}
-	m.Then.Mends = nil
-	i, _ := slices.BinarySearchFunc(b.Mends, origin, func(m Mended, at int64) int { return cmp.Compare(m.At, at) })
-	b.Mends = slices.Insert(b.Mends, i, m)
+	return keys
 }

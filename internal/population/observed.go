@@ -1,98 +1,12 @@
 package population
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
-
-// An Observation is one look at a resolver's anchors. Its fields mean what they do in a Behaviour.
-type Observation struct {
-	At                   int64
-	Anchors              keyset.Keys
-	Learned              []Learned
-	Observed, HasLearned bool
-	// AsForecast is set for a dated one that only agrees with the simulation.
-	AsForecast bool
-}
-
-// Observation returns the i-th of SeenBefore or, after those, the behaviour's own.
-func (b *Behaviour) Observation(i int) Observation {
-	if i < len(b.SeenBefore) {
-		return b.SeenBefore[i]
-	}
-	return Observation{b.ObservedAt, b.Anchors, b.Learned, b.Observed, b.HasLearned, false}
-}
-
-// setObservation makes one the behaviour's own.
-func (b *Behaviour) setObservation(o Observation) {
-	b.ObservedAt, b.Observed = o.At, o.Observed
-	b.Anchors = o.Anchors
-	b.Learned, b.HasLearned = o.Learned, o.HasLearned
-}
-
-// dropConfirmations leaves out the observations that only agree with the simulation, so that its hold-downs run on.
-// Without any other, the resolver starts from its image. They trade places, since each owns the room for its Learned.
-func (b *Behaviour) dropConfirmations() {
-	kept := 0
-	for i := range b.SeenBefore {
-		if !b.SeenBefore[i].AsForecast {
-			b.SeenBefore[kept], b.SeenBefore[i] = b.SeenBefore[i], b.SeenBefore[kept]
-			kept++
-		}
-	}
-	if b.Confirmed {
-		last := Observation{Anchors: b.Anchors, Learned: b.Learned[:0]}
-		if kept > 0 {
-			kept--
-			last, b.SeenBefore[kept] = b.SeenBefore[kept], last
-		}
-		b.setObservation(last)
-	}
-	b.SeenBefore = b.SeenBefore[:kept]
-}
-
-// Stored is that of the behaviour's own Observation.
-func (b *Behaviour) Stored() (accepted, pending keyset.Keys) {
-	return b.Observation(len(b.SeenBefore)).Stored()
-}
-
-// Stored returns the keys that Learned shows as accepted, and as pending. One without an accepted key
-// does not say what is trusted, so Anchors does.
-func (o Observation) Stored() (accepted, pending keyset.Keys) {
-	for _, learned := range o.Learned {
-		if learned.PendingSince == keyset.Always {
-			accepted |= learned.Key
-		} else {
-			pending |= learned.Key
-		}
-	}
-	return accepted, pending
-}
-
-// ShowsKeysBy reports whether it is more than an image without a date, and no later than a second.
-func (o Observation) ShowsKeysBy(second int64) bool {
-	return (o.Observed || o.HasLearned) && o.At <= second
-}
-
-// showsAs reports whether two observations differ in their dates at most.
-func (o Observation) showsAs(other Observation) bool {
-	return o.Anchors == other.Anchors && o.HasLearned == other.HasLearned &&
-		slices.Equal(o.Learned, other.Learned)
-}
-
-// ImageAt returns the anchors that its installs have put in its image by a second, given the image before them.
-func (b *Behaviour) ImageAt(image keyset.Keys, second int64) keyset.Keys {
-	for _, install := range b.Installs {
-		if install.At <= second {
-			image = install.Anchors
-		}
-	}
-	return image
-}
 
 // observation draws one from its three values. room is a list that may be reused.
 func (d *drawing) observation(at, anchors, learned place, room []Learned) Observation {
@@ -110,7 +24,7 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 			o.AsForecast = true
 		} else if key := keyset.Keys(d.child(entry, value.LearnedKey).value); key&^seen != 0 {
 			since := d.number(d.child(entry, value.LearnedPendingSince), keyset.Always)
-			seen, o.Learned = seen|key, append(o.Learned, Learned{key, since})
+			seen, o.Learned = seen|key, append(o.Learned, Learned{Key: key, PendingSince: since})
 			o.At = max(o.At, since) // A timer cannot have been seen before it began.
 		}
 	}
@@ -157,29 +71,5 @@ func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 			b.SeenBefore = append(b.SeenBefore, o)
 		}
 	}
-	b.sortObservations()
-}
-
-// sortObservations makes the latest the behaviour's own, wherever the row has it.
-func (b *Behaviour) sortObservations() {
-	n := len(b.SeenBefore)
-	own := b.Observation(n)
-	own.AsForecast = b.Confirmed
-	b.SeenBefore = append(b.SeenBefore, own)
-	slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
-	last := b.SeenBefore[n]
-	b.SeenBefore[n], b.SeenBefore = Observation{}, b.SeenBefore[:n]
-	b.setObservation(last)
-	b.Confirmed, b.ConfirmedAt = last.AsForecast, 0
-	if last.AsForecast {
-		b.ConfirmedAt = last.At
-	}
-}
-
-// rank puts one without a date just before those that are dated at the plan's start, since they outrank it.
-func (o Observation) rank() int64 {
-	if o.Observed {
-		return 2 * o.At
-	}
-	return 2*o.At - 1
+	b.SortObservations()
 }

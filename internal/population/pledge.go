@@ -27,26 +27,11 @@ func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
 	var few [4]promise
 	promises, seenAt := s.promises(few[:0], mends, d.key), d.observedAt(room)
 	for k := range room.Behaviours {
-		seenAt = max(seenAt, room.Behaviours[k].lastSeen())
+		seenAt = max(seenAt, room.Behaviours[k].LastSeen())
 	}
 	p = Pledge{Due: s.mend(&d, room, mends), SeenAt: keyset.Never}
 	if len(promises) > 0 && seenAt > promises[0].from {
 		p.SeenAt = seenAt
 	}
 	return p, len(promises) > 0
-}
-
-// ObservedAt returns when the resolver was last observed, whichever candidate it is, or else keyset.Always.
-func (r *Resolver) ObservedAt() int64 {
-	at := keyset.Always
-	for k := range r.Behaviours {
-		b := &r.Behaviours[k]
-		if !b.Observed {
-			return keyset.Always
-		}
-		if k == 0 || b.ObservedAt < at {
-			at = b.ObservedAt
-		}
-	}
-	return at
 }

@@ -9,7 +9,7 @@
 //
 //	text  --encoder-->  bytes  --binder-->  terms  --drawing-->  Resolver
 //
-// Package value says which values each field takes.
+// Package inventory reads rows, value says which values each field takes, and life holds what is drawn.
 package population
 
 import (

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -163,7 +164,7 @@ func restarts(field int, c shift) bool {
 // setback returns how far its clock may be set back in a gap.
 func (d *drawing) setback(gap keyset.Span) (by int64) {
 	for _, c := range d.shifts(d.field(value.SettingsBefore), value.ClockOffset, d.recipe[value.ClockOffset]) {
-		if within := common(gap, c.gap); within.From < within.To {
+		if within := life.Common(gap, c.gap); within.From < within.To {
 			by += max(c.from-c.to, 0)
 		}
 	}
@@ -181,73 +182,32 @@ func (d *drawing) hasNoBound(gap keyset.Span) bool {
 
 // relearn leaves a behaviour that follows RFC 5011 only its image, and returns the change by which it learns again.
 // There is none if that image verifies nothing at some time in the gap, since it may then be stuck for good.
-func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
+func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []life.Change {
 	// A state may have been made just before an install, which then adds no key. Without one, each is a fresh start.
 	keeps := b.State != Lost || d.datesAfter(value.State, gap.From)
-	b.installSeenImages()
+	b.InstallSeenImages()
 	readOnly := b.TurnsReadOnly() && b.ReadOnlyFrom <= gap.To ||
 		d.mayBe(value.State, gap, func(state int64) bool { return State(state) == ReadOnly })
 	if keeps && (readOnly || d.setback(gap) > 0) { // Its old state may go on, and have less than its image.
-		b.Installs = append(b.Installs, Install{gap.From + 1, b.surelyStored(gap.From, d.roster.timeline)})
-		sortInstalls(b.Installs)
+		stored := b.SurelyStored(gap.From, d.roster.timeline)
+		b.Installs = append(b.Installs, Install{At: gap.From + 1, Anchors: stored})
+		life.SortInstalls(b.Installs)
 	}
 	image := b.ImageAt(b.Observation(0).Anchors, gap.From)
 	for i := range b.Installs {
 		if install := &b.Installs[i]; keeps && install.At > gap.From && install.At <= gap.To {
-			if b.nextSeen(install.At) != install.At {
+			if b.NextSeen(install.At) != install.At {
 				install.Anchors &= image
 			}
 			image = install.Anchors
 		}
 	}
-	b.Confirmed, b.ConfirmedAt = true, b.lastSeen() // That still outranks promises.
-	b.setObservation(Observation{Anchors: b.Observation(0).Anchors})
+	b.Confirmed, b.ConfirmedAt = true, b.LastSeen() // That still outranks promises.
+	b.SetObservation(Observation{Anchors: b.Observation(0).Anchors})
 	b.Updates, b.SeenBefore = Manual, nil
-	if b.verifiesThroughout(gap, d.roster.timeline) {
-		return []change{{gap.To + d.setback(gap), value.Updates, &Behaviour{Updates: Automatic}}}
+	if b.VerifiesThroughout(gap, d.roster.timeline) {
+		return []life.Change{{At: gap.To + d.setback(gap), Field: value.Updates, To: &Behaviour{Updates: Automatic}}}
 	}
 	b.Installs = slices.DeleteFunc(b.Installs, func(install Install) bool { return keeps && install.At > gap.To })
 	return nil
-}
-
-// surelyStored returns the keys that its state has by a second, even if it has learned none since it was last seen.
-func (b *Behaviour) surelyStored(by int64, t *keyset.Timeline) keyset.Keys {
-	stored := b.Observation(0).Anchors
-	if b.Profile.SavesOnlyPublished {
-		stored &= t.InitialSigners
-	}
-	for i := range len(b.SeenBefore) + 1 {
-		if accepted, _ := b.Observation(i).Stored(); accepted != 0 && b.Observation(i).At <= by {
-			stored = accepted
-		}
-	}
-	return stored
-}
-
-// forgoHelp takes away its helper and its repairs, since what those bring may come before the change and be lost.
-func (b *Behaviour) forgoHelp() {
-	b.RepairAfter, b.AnchorRefresh = 0, AnchorRefresh{}
-	for i := range b.Mends {
-		b.Mends[i].Then.forgoHelp()
-	}
-}
-
-// installSeenImages adds the images that its observations show to its installs. Between two, it may have had either.
-func (b *Behaviour) installSeenImages() {
-	for i, was := range b.SeenBefore {
-		if is := b.Observation(i + 1); is.Anchors != was.Anchors {
-			b.Installs = append(b.Installs, Install{was.At + 1, was.Anchors & is.Anchors}, Install{is.At, is.Anchors})
-		}
-	}
-	sortInstalls(b.Installs)
-}
-
-// verifiesThroughout reports whether its image has one of the root's signers at all times in a gap.
-func (b *Behaviour) verifiesThroughout(gap keyset.Span, t *keyset.Timeline) bool {
-	lacks := func(at int64) bool {
-		set := &t.Sets[t.SetAt(at)]
-		return gap.From <= at && at <= gap.To && (set.Signers|set.BadSigners)&^set.Revoked&b.ImageAt(b.Anchors, at) == 0
-	}
-	return !lacks(gap.From) && !slices.ContainsFunc(t.Sets, func(set keyset.KeySet) bool { return lacks(set.From) }) &&
-		!slices.ContainsFunc(b.Installs, func(install Install) bool { return lacks(install.At) })
 }

@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -21,7 +22,7 @@ func (d *drawing) restarts(b *Behaviour) {
 		}
 		switch s := d.schedule(entry); {
 		case s.meanGap > 0:
-			r.addAtRandom(d.atRandom(entry, s.meanGap), d.roster.timeline)
+			r.AddAtRandom(d.atRandom(entry, s.meanGap), d.roster.timeline)
 		case s.Every > 0:
 			r.Cycles = append(r.Cycles, s.Cycle)
 		case s.First < keyset.Never:
@@ -35,20 +36,10 @@ func (d *drawing) restarts(b *Behaviour) {
 
 // atRandom returns the Poisson process of an entry.
 func (d *drawing) atRandom(entry place, meanGap int64) Restarts {
-	return Restarts{MeanGap: meanGap, key: draw.Key(entry.key.At(1)), epoch: d.roster.timeline.Calendar(0)}
+	return life.AtRandom(meanGap, processKey(entry), d.roster.timeline)
 }
 
-// addAtRandom adds a Poisson process. Each keeps its own draws, so all but the most frequent are listed in Times.
-func (r *Restarts) addAtRandom(other Restarts, t *keyset.Timeline) {
-	r.epoch = other.epoch
-	if r.MeanGap == 0 || other.MeanGap < r.MeanGap {
-		r.MeanGap, other.MeanGap = other.MeanGap, r.MeanGap
-		r.key, other.key = other.key, r.key
-	}
-	if other.MeanGap > 0 {
-		r.Times = append(r.Times, other.During(keyset.Span{From: other.LastAtRandom(t.Origin), To: t.End})...)
-	}
-}
+func processKey(entry place) draw.Key { return draw.Key(entry.key.At(1)) }
 
 // schedule is one entry of "restarts" or "offline": times at random, a cycle, or only the cycle's first time.
 type schedule struct {
@@ -99,22 +90,15 @@ func (d *drawing) appendOutagesAtRandom(outages []keyset.Span, entry place, mean
 	const mostGapsBack = 1000
 	t, times := d.roster.timeline, d.atRandom(entry, meanGap)
 	longest := min(d.most(entry.first+value.ScheduleFor), mostGapsBack*meanGap)
-	p, from := times.lastPoint(t.Origin-longest), d.number(d.child(entry, value.ScheduleOffset), keyset.Always)
-	if from > p.at {
-		p = times.firstOfBlock(from)
-	}
-	first := len(outages)
-	for ; p.at < t.End; p = times.after(p) {
-		if p.at >= from {
-			outages = append(outages, keyset.Span{From: p.at})
-		}
-	}
+	from, first := d.number(d.child(entry, value.ScheduleOffset), keyset.Always), len(outages)
+	outages = times.AppendStarts(outages, t.Origin-longest, keyset.Span{From: from, To: t.End})
 	// In a loop of their own, the processor works on several lengths at once.
-	lengths, term := times.key.For(purposeLength), entry.first+value.ScheduleFor
+	lengths, term := processKey(entry).For(purposeLength), entry.first+value.ScheduleFor
+	epoch := t.Calendar(0)
 	usual, isUsual := d.plainLognormal(term)
 	for i := range outages[first:] {
 		outage := &outages[first+i]
-		if key := draw.Key(lengths.At(times.epoch + outage.From)); isUsual {
+		if key := draw.Key(lengths.At(epoch + outage.From)); isUsual {
 			outage.To = outage.From + usual.draw(key)
 		} else {
 			outage.To = outage.From + d.number(d.at(term, key), 0)

@@ -1,4 +1,4 @@
-package population
+package life
 
 import (
 	"math"

@@ -1,4 +1,4 @@
-package population
+package life
 
 import (
 	"math"
@@ -22,6 +22,11 @@ type Restarts struct {
 	epoch int64
 }
 
+// AtRandom returns a Poisson process, whose draws a key and the timeline's calendar address.
+func AtRandom(meanGap int64, key draw.Key, t *keyset.Timeline) Restarts {
+	return Restarts{MeanGap: meanGap, key: key, epoch: t.Calendar(0)}
+}
+
 // Cycle is a restart at First, and Every so often from then on.
 type Cycle struct{ First, Every int64 }
 
@@ -33,8 +38,8 @@ func (c Cycle) From(second int64) int64 {
 	return second + (c.Every-(second-c.First)%c.Every)%c.Every
 }
 
-// delay puts off the restarts from some second on, except those at random.
-func (r *Restarts) delay(from, seconds int64) {
+// Delay puts off the restarts from some second on, except those at random.
+func (r *Restarts) Delay(from, seconds int64) {
 	for i, at := range r.Times {
 		if at >= from {
 			r.Times[i] += seconds
@@ -94,6 +99,21 @@ func (r *Restarts) lastPoint(second int64) point {
 			return r.lastBefore(p, second)
 		}
 	}
+}
+
+// AppendStarts appends a span that only begins for each time at random within another span,
+// from the last one before a second on.
+func (r *Restarts) AppendStarts(spans []keyset.Span, second int64, within keyset.Span) []keyset.Span {
+	p := r.lastPoint(second)
+	if within.From > p.at {
+		p = r.firstOfBlock(within.From)
+	}
+	for ; p.at < within.To; p = r.after(p) {
+		if p.at >= within.From {
+			spans = append(spans, keyset.Span{From: p.at})
+		}
+	}
+	return spans
 }
 
 // NextOfCycles returns the first restart of any cycle at or after a second, or keyset.Never.
@@ -242,4 +262,16 @@ func (d *Dice) Roll(epoch int64) {
 	p := r.after(point{int64(d.At), int64(d.blockEnd), int64(d.n)})
 	d.At, d.blockEnd = int32(min(p.at, math.MaxInt32)), int32(min(p.blockEnd, math.MaxInt32))
 	d.n = int32(p.n)
+}
+
+// AddAtRandom adds a Poisson process. Each keeps its own draws, so all but the most frequent are listed in Times.
+func (r *Restarts) AddAtRandom(other Restarts, t *keyset.Timeline) {
+	r.epoch = other.epoch
+	if r.MeanGap == 0 || other.MeanGap < r.MeanGap {
+		r.MeanGap, other.MeanGap = other.MeanGap, r.MeanGap
+		r.key, other.key = other.key, r.key
+	}
+	if other.MeanGap > 0 {
+		r.Times = append(r.Times, other.During(keyset.Span{From: other.LastAtRandom(t.Origin), To: t.End})...)
+	}
 }

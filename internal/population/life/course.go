@@ -1,0 +1,88 @@
+package life
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// AllTime is what Holds returns for a behaviour that is not confined to some time.
+var AllTime = keyset.Span{From: keyset.Always, To: keyset.Never}
+
+// Common returns the time that two spans share. If there is none, it ends no later than it begins.
+func Common(a, b keyset.Span) keyset.Span {
+	return keyset.Span{From: max(a.From, b.From), To: min(a.To, b.To)}
+}
+
+// Holds returns the time for which the behaviour may be the resolver's.
+func (b *Behaviour) Holds() keyset.Span { return cmp.Or(b.Only, AllTime) }
+
+// HoldOnly narrows that time.
+func (b *Behaviour) HoldOnly(from, to int64) {
+	holds := Common(b.Holds(), keyset.Span{From: from, To: to})
+	if holds.From >= holds.To {
+		b.Only = keyset.Span{From: keyset.Never, To: keyset.Never}
+	} else if holds != AllTime {
+		b.Only = holds
+	}
+}
+
+// SettledAfter returns from when the resolver's keys no longer turn on how it fared before a second: it had them
+// all, is seen again, or has had the time to learn them.
+func (b *Behaviour) SettledAfter(second int64, t *keyset.Timeline) int64 {
+	if second == keyset.Always || second == keyset.Never {
+		return second
+	}
+	seen, had := b.NextSeen(second), t.InitialSigners
+	for i := range len(b.SeenBefore) + 1 {
+		o := b.Observation(i)
+		if accepted, _ := o.Stored(); (!o.Observed || o.At < second) && (b.Updates != Automatic || o.HasLearned) {
+			had = t.InitialSigners | cmp.Or(accepted, o.Anchors)
+		}
+	}
+	var published, revoked keyset.Keys
+	for _, set := range t.Sets[:t.SetAt(second)+1] {
+		published, revoked = published|set.Published, revoked|set.Revoked
+	}
+	switch {
+	case revoked != 0: // It may have kept that key.
+		return seen
+	case published&^had == 0:
+		return second
+	}
+	return min(seen, b.learnedBy(second, t))
+}
+
+// learnedBy returns the end of the first time after a second that is long enough to learn a key, and in which nothing
+// is out: a hold-down, after the longest wait for a probe (RFC 5011 section 2.3). That is keyset.Never if the root has
+// by then switched its signers, or has meanwhile withdrawn a key or served a set that is not valid.
+func (b *Behaviour) learnedBy(second int64, t *keyset.Timeline) int64 {
+	first := t.SetAt(second)
+	needs := b.Profile.HoldDown(t.Sets[first].TTL) + rfc5011.QueryInterval(keyset.Never, keyset.Never)
+	outages := slices.Clone(b.Outages)
+	for i := range t.Sites {
+		site := &t.Sites[i]
+		outages = slices.Concat(outages, site.Outages[keyset.UDP], site.Outages[keyset.TCP], site.Frozen)
+	}
+	learned := max(second, b.Born) + needs
+	for _, outage := range keyset.Merge(outages) {
+		if outage.From < learned {
+			learned = max(learned, min(outage.To, keyset.Never-needs)+needs)
+		}
+	}
+	sets := t.Sets[:t.SetAt(learned)+1]
+	for i, set := range sets {
+		until := learned
+		if i+1 < len(sets) {
+			until = sets[i+1].From
+		}
+		disturbs := t.Sets[first].Published&^set.Published != 0 || set.TTL > t.Sets[first].TTL ||
+			set.Expiration < min(until, t.End)
+		if set.From >= 0 && t.InitialSigners&^set.Signers != 0 || i >= first && disturbs {
+			return keyset.Never
+		}
+	}
+	return learned
+}
