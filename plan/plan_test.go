@@ -217,6 +217,20 @@ func TestAmendmentsLeaveThePastAlone(t *testing.T) {
 	}
 }
 
+func TestARefusalSaysHowThePlanDiffers(t *testing.T) {
+	old := must.Have(edited(t, "", ""))
+	for _, c := range [][3]string{
+		{"steps:", "sites: [{name: root, outages: [{from: 1d, for: 1h}, {from: 900d, for: 1h}]}]\nsteps:",
+			"file, sites.root.outages: none -> [{from: " + old.Date(input.Day) + ", for: 1h}])"},
+		{"publish: [K2]", "publish: [K2], dnskey_ttl: 1h", "file, steps.publish.dnskey_ttl: none -> 1h)"},
+		{"K1: {algorithm: RSASHA256, bits: 2048}", "K1: {algorithm: RSASHA256, bits: 4096}", "keys.K1.bits: 2048 -> 4096)"},
+	} {
+		if err := CheckAmendment(old, must.Have(edited(t, c[0], c[1])), 2); !strings.Contains(fmt.Sprint(err), c[2]) {
+			t.Errorf("got %v, want %q", err, c[2])
+		}
+	}
+}
+
 func TestHowLongAnOutageWillLastIsNotPast(t *testing.T) {
 	outage := func(length string) *Plan {
 		return must.Have(edited(t, "steps:", "sites: [{name: root, outages: [{from: 5d, for: "+length+"}]}]\nsteps:"))

@@ -31,8 +31,10 @@ func (p *Plan) Hash() string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (p *Plan) canonical() []byte {
-	data, err := json.Marshal(p.file())
+func (p *Plan) canonical() []byte { return p.file().encode() }
+
+func (f planFile) encode() []byte {
+	data, err := json.Marshal(f)
 	if err != nil {
 		panic(err) // a planFile holds only strings and integers
 	}

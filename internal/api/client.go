@@ -105,6 +105,14 @@ func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journ
 	return c.writeRun(ctx, request.Run, "/amendments", &request, &request.RequestID)
 }
 
+// TryAmend implements service.Service.
+func (c *Client) TryAmend(ctx context.Context, request service.AmendRequest) (service.Preview, error) {
+	if err := journal.CheckName(request.Run); err != nil {
+		return service.Preview{}, err
+	}
+	return post[service.Preview](ctx, c.replicas, runPath(request.Run)+"/amendments/dry-runs", request)
+}
+
 // Branch implements service.Service.
 func (c *Client) Branch(ctx context.Context, request service.BranchRequest) (journal.Run, error) {
 	return c.writeRun(ctx, request.Run, "/branches", &request, &request.RequestID)

@@ -32,6 +32,8 @@ func TestARealRolloverIsKeptWithForms(t *testing.T) {
 	step := map[string]string{"step": "publish", "performed_at": "2027-04-11T00:00:00Z", "note": "done"}
 	post("/real/dry-runs", http.StatusOK, step)
 	post("/real/dry-runs", http.StatusBadRequest, map[string]string{"step": "publish"})
+	post("/real/amendments/dry-runs", http.StatusOK, map[string]string{"plan=@plan.yaml": servicetest.Plan})
+	post("/real/amendments/dry-runs", http.StatusBadRequest, map[string]string{"note": "nothing"})
 	if must.Have(cluster.Run(t.Context(), "real")).Version != first.Version {
 		t.Error("a dry run changed the run")
 	}

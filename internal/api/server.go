@@ -126,6 +126,8 @@ func mountWrites(mux *wire.Mux, writers wire.Rule, s service.Service) {
 		command(in, s, s.SaveWatch, func(r *service.WatchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", writers,
 		command(in, s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/amendments/dry-runs", writers,
+		command(in, nil, s.TryAmend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", writers,
 		command(in, s, s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/studies", writers,

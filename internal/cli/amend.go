@@ -25,12 +25,15 @@ import (
 func (a *app) amendCommand() *cobra.Command {
 	var files amendedFiles
 	var request service.AmendRequest
-	var noWait bool
+	var noWait, dryRun bool
 	cmd := &cobra.Command{
 		Use:   "amend RUN [PLAN]",
 		Short: "Change a run's unsaved steps, or give it a newer population",
 		Long: `Change a run's unsaved steps, the keys they introduce, its end and its limits; or give it a
 newer or a larger population, against which the saved steps are replayed.
+
+A PLAN or a --population replaces the whole of the run's. So edit the files that "rollcall journal RUN
+--inputs DIR" writes, and ask with --dry-run before you save.
 
 Reports that the change makes obsolete are computed again, and irreversible steps wait for them.
 If it turns a phase into a go, every later report says so, and the next irreversible step of a real
@@ -39,6 +42,7 @@ resolvers, are exempt. Reports also show any change that loosens the limits, or 
 users. Dropping more than a tenth of either, at once or bit by bit, needs --reason. So does
 taking a revoke or destroy out of a real rollover's plan.`,
 		Example: `  rollcall amend early later.yaml
+  rollcall amend real now/plan.yaml --dry-run
   rollcall amend real --population inventory.csv --note "Without the closed offices"
   rollcall amend real --update august.csv
   rollcall amend real --retract wrong.csv --update right.csv --reason "The date was mistyped"
@@ -58,7 +62,7 @@ taking a revoke or destroy out of a real rollover's plan.`,
 			if len(args) > 1 {
 				files.plan = args[1]
 			}
-			return a.amend(cmd, request, files, noWait)
+			return a.amend(cmd, request, files, noWait, dryRun)
 		},
 	}
 	flags := cmd.Flags()
@@ -77,6 +81,9 @@ taking a revoke or destroy out of a real rollover's plan.`,
 	flags.BoolVar(&request.NewModel, "new-model", false, "carry a run from another release over to this one's model")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.BoolVar(&noWait, "no-wait", false, "return once the amendment is saved")
+	flags.BoolVar(&dryRun, "dry-run", false,
+		"save nothing, and show the changed values, lost facts, changed decisions and the gate's objections")
+	cmd.MarkFlagsMutuallyExclusive("no-wait", "dry-run")
 	return cmd
 }
 
@@ -95,7 +102,7 @@ func sourcesOf(files []string) (sources []population.Source) {
 	return sources
 }
 
-func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait bool) error {
+func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait, dryRun bool) error {
 	p, document, err := readOptionalPlan(files.plan)
 	if err != nil {
 		return err
@@ -111,6 +118,10 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		var run journal.Run
 		var revised revision
+		tried := &previewer{Service: svc}
+		if dryRun {
+			svc = tried
+		}
 		if len(files.added) > 0 || files.revises() {
 			run, revised, err = a.saveRevision(ctx, svc, request, p, files)
 		} else {
@@ -118,6 +129,9 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		}
 		if err != nil {
 			return err
+		}
+		if dryRun {
+			return a.print(tried.preview, func(s *screen) { drawPreview(s, tried.preview) })
 		}
 		a.notef("The amendment is saved.")
 		run, err = a.awaitIfAdvancing(ctx, svc, run, noWait)

@@ -157,17 +157,22 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	return err
 }
 
-func drawTrial(s *screen, trial service.Trial) {
-	if len(trial.Entries) == 0 {
-		s.textf("Run %s already has this, so nothing new would be saved.", trial.Run)
-	} else {
-		s.textf("Nothing is saved. Without --dry-run, run %s would get these entries:", trial.Run)
-		var rows [][]any
-		for _, entry := range trial.Entries {
-			rows = append(rows, []any{kindCell(entry.Kind), entry.Step, entry.Details(entry)})
-		}
-		s.table([]string{"kind", "step", "details"}, rows)
+// drawEntries shows those that a dry run would have saved.
+func drawEntries(s *screen, run string, entries []journal.Entry) {
+	if len(entries) == 0 {
+		s.textf("Run %s already has this, so nothing new would be saved.", run)
+		return
 	}
+	s.textf("Nothing is saved. Without --dry-run, run %s would get these entries:", run)
+	var rows [][]any
+	for _, entry := range entries {
+		rows = append(rows, []any{kindCell(entry.Kind), entry.Step, entry.Details(entry)})
+	}
+	s.table([]string{"kind", "step", "details"}, rows)
+}
+
+func drawTrial(s *screen, trial service.Trial) {
+	drawEntries(s, trial.Run, trial.Entries)
 	s.line()
 	s.line(strong("Decision for "+trial.Step+": "), decisionCell(trial.Decision))
 	s.textf("  %s", trial.Reason)

@@ -72,16 +72,34 @@ func (r *Roster) with(p *Population) (*Roster, error) {
 }
 
 func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, error) {
-	to, err := r.reopen(ctx)
+	bare, all, err := r.regather(ctx, func(i int, visit visitor) error { return r.eachUnmerged(i, versions, visit) })
 	if err != nil {
 		return nil, err
+	}
+	p, err := r.giveFacts(ctx, bare, all, versions)
+	if err != nil {
+		return nil, err
+	}
+	return r.with(p)
+}
+
+// A visitor takes the records of a chunk in order.
+type visitor = func(id string, record facts.Record) error
+
+// regather registers other records in place of each chunk's, and returns their facts apart.
+func (r *Roster) regather(
+	ctx context.Context, each func(chunk int, visit visitor) error,
+) (*Roster, map[string]facts.Set, error) {
+	to, err := r.reopen(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	all := map[string]facts.Set{}
 	var mu sync.Mutex
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		var rows []inventory.Row
 		names, carried := value.NewEncoder(), map[string]facts.Set{}
-		err := r.eachUnmerged(i, versions, func(id string, record facts.Record) (err error) {
+		err := each(i, func(id string, record facts.Record) (err error) {
 			if len(record.Facts) > 0 {
 				carried[id] = slices.Clone(record.Facts)
 			}
@@ -99,21 +117,14 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 		return cmp.Or(err, to.gathered.Add(rows, names.Upstreams))
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	registered, err := r.combineWith(to)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	bare, err := r.with(registered)
-	if err != nil {
-		return nil, err
-	}
-	p, err := r.giveFacts(ctx, bare, all, versions)
-	if err != nil {
-		return nil, err
-	}
-	return r.with(p)
+	return bare, all, err
 }
 
 // giveFacts returns the population of another roster, which has no facts, with some of this one's.
@@ -139,7 +150,7 @@ func (r *Roster) giveFacts(
 }
 
 // eachUnmerged visits the records of the inventory's i-th chunk.
-func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
+func (r *Roster) eachUnmerged(i int, versions []Version, visit visitor) error {
 	ids := rangeOf(r.manifest.Inventory, i)
 	had := map[string][]facts.Merged{}
 	var last []Chunk
@@ -184,7 +195,7 @@ func (r *Roster) asOf(version Version, ids store.Range) (*Roster, span) {
 	return old, chunks
 }
 
-func (r *Roster) eachRecord(chunks span, visit func(id string, record facts.Record) error) error {
+func (r *Roster) eachRecord(chunks span, visit visitor) error {
 	for i := chunks.first; i < chunks.end; i++ {
 		p, err := r.openRecords(i)
 		if err != nil {

@@ -1,18 +1,21 @@
 package population
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -25,9 +28,24 @@ type updatedRow struct {
 // Replace returns the population of another roster, which has had no updates, with the facts that updates have brought
 // about those of its resolvers that this one has too. It returns nil if there are none. See CarryOver for the versions.
 func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) (*Population, error) {
+	echoes, same, err := r.echoesIn(ctx, versions, next)
+	if same {
+		return &Population{Manifest: r.manifest, Chunks: store.Chunks{}, kept: r.chunks}, nil
+	}
+	kept := map[string]facts.Set{}
+	if err == nil && len(echoes) > 0 {
+		next, kept, err = next.regather(ctx, func(i int, visit visitor) error {
+			return next.eachRecord(span{i, i + 1}, func(id string, record facts.Record) error {
+				return visit(id, *cmp.Or(echoes[id], &record))
+			})
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex
 	updated := map[string]updatedRow{}
-	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		return r.eachUnmerged(i, versions, func(id string, record facts.Record) error {
 			if len(record.Facts) == 0 {
 				return nil
@@ -46,7 +64,6 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 	if err != nil {
 		return nil, err
 	}
-	kept := map[string]facts.Set{}
 	err = parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
 		carried, err := next.remainingIn(i, updated)
 		mu.Lock()
@@ -63,7 +80,7 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 		return nil, fault.BadInputf("%s would lose the facts that the run has for %s", input.Quote(spelling),
 			input.Quote(id)).WithFix("write the id as the run has it")
 	}
-	if err != nil || len(kept) == 0 {
+	if err != nil || len(kept)+len(echoes) == 0 {
 		return nil, err
 	}
 	p, err := r.giveFacts(ctx, next, kept, versions)
@@ -72,6 +89,67 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 	}
 	p.checked = "" // The facts may name a cache or a program that has gone.
 	return p, nil
+}
+
+// DerivesRows reports whether any row is written otherwise than it was registered.
+func (m *Manifest) DerivesRows() bool {
+	return len(m.Facts) > 0 || slices.ContainsFunc(m.Inventory, func(c Chunk) bool { return c.Signals })
+}
+
+// echoesIn returns the records of the resolvers whose rows in another roster are those that Files writes for them.
+// Such a row is derived from the record, so registering it would say things anew that nobody has said.
+// It also reports whether the other roster then says nothing else than this one.
+func (r *Roster) echoesIn(
+	ctx context.Context, versions []Version, next *Roster,
+) (echoes map[string]*facts.Record, same bool, _ error) {
+	var mu sync.Mutex
+	var repeated atomic.Int64
+	echoes = map[string]*facts.Record{}
+	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		t, err := r.openInventory(i)
+		if err != nil {
+			return err
+		}
+		theirs := excerpt{roster: next}
+		return r.eachUnmerged(i, versions, func(id string, record facts.Record) error {
+			given, err := theirs.record(id)
+			k, isWritten := slices.BinarySearch(t.ids, id)
+			if err != nil || given.Registered == nil || !isWritten {
+				return err
+			}
+			written := facts.Row{Group: r.groupNames[t.groups[k]]}
+			t.columns.Read(k, &written.Row)
+			own := record.Registered
+			switch {
+			case own != nil && *own == *given.Registered:
+				repeated.Add(1)
+			case withoutNulls(written) == withoutNulls(*given.Registered):
+				repeated.Add(1)
+				if own != nil {
+					own = new(*own)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				echoes[strings.Clone(id)] = &facts.Record{Registered: own, Facts: slices.Clone(record.Facts)}
+			}
+			return nil
+		})
+	})
+	own, ownErr := r.manifest.YAML()
+	theirs, theirErr := next.manifest.YAML()
+	err = cmp.Or(err, ownErr, theirErr)
+	same = r.Len() == next.Len() && r.generated+int(repeated.Load()) == r.Len() && bytes.Equal(own, theirs)
+	return echoes, same && err == nil && !r.IsOutdated(), err
+}
+
+// withoutNulls returns a row in which a default is always an empty cell, as it is once a file has been read.
+func withoutNulls(row facts.Row) facts.Row {
+	for f, cell := range row.Row {
+		if cell == string(rune(value.OpNull)) {
+			row.Row[f] = ""
+		}
+	}
+	return row
 }
 
 // remainingIn returns the facts of those updated rows whose ids the inventory's i-th chunk has.

@@ -22,26 +22,30 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 	if present(request.Retract) {
 		w.intent = append(w.intent, "retract", request.Retract)
 	}
-	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
-		changes, err := l.readDraft(ctx, request.Plan, request.Population)
-		if err != nil {
-			return journal.Run{}, err
-		}
-		switch updates := request.revises(); {
-		case changes.plan == nil && changes.manifest == nil && !updates && !request.NewModel:
-			return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
-		case changes.manifest != nil && updates:
-			return journal.Run{}, fault.BadInputf("an amendment takes a population or an update, and not both")
-		case present(request.Retract) && strings.TrimSpace(request.Reason) == "":
-			return journal.Run{}, fault.BadInputf("a retraction needs a reason").WithFix("say why the facts were wrong")
-		}
-		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-			return l.amend(ctx, run, changes, request)
-		})
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) { return l.amendWith(ctx, request, l.save) })
+}
+
+func (l *Local) amendWith(ctx context.Context, request AmendRequest, decide decider) (journal.Run, error) {
+	changes, err := l.readDraft(ctx, request.Plan, request.Population)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	switch updates := request.revises(); {
+	case changes.plan == nil && changes.manifest == nil && !updates && !request.NewModel:
+		return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
+	case changes.manifest != nil && updates:
+		return journal.Run{}, fault.BadInputf("an amendment takes a population or an update, and not both")
+	case present(request.Retract) && strings.TrimSpace(request.Reason) == "":
+		return journal.Run{}, fault.BadInputf("a retraction needs a reason").WithFix("say why the facts were wrong")
+	}
+	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+		return l.amend(ctx, run, changes, request, decide)
 	})
 }
 
-func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, request AmendRequest) (journal.Run, error) {
+func (l *Local) amend(
+	ctx context.Context, run journal.Run, changes draft, request AmendRequest, decide decider,
+) (journal.Run, error) {
 	if err := checkInputs(run, request.Inputs); err != nil {
 		return journal.Run{}, err
 	}
@@ -81,7 +85,7 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	}
 	command := journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend}
 	command.Shown = l.shownBefore(ctx, run)
-	return l.write(ctx, d, command)
+	return decide(ctx, &d, command)
 }
 
 func (r *AmendRequest) revises() bool { return present(r.Update) || present(r.Retract) }

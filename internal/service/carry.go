@@ -46,7 +46,7 @@ func (l *Local) withFactsOf(ctx context.Context, d, saved draft, run journal.Run
 	if run.Model != jobs.Model && len(saved.manifest.Inventory) > 0 {
 		versions, err = blurredVersions(ctx, l, run.Name, run.Head)
 	}
-	if err != nil || len(saved.manifest.Facts) == 0 && len(versions) < 2 {
+	if err != nil || !saved.manifest.DerivesRows() && len(versions) < 2 {
 		return d, err
 	}
 	old, err := l.roster(ctx, saved, run.Seed)

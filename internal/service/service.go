@@ -32,6 +32,8 @@ type Service interface {
 	SaveWatch(ctx context.Context, request WatchRequest) (journal.Run, error)
 	// Amend changes a run's unsaved steps, its population or its model.
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
+	// TryAmend is refused as Amend would be, and otherwise says what that would come to. It saves nothing in the run.
+	TryAmend(ctx context.Context, request AmendRequest) (Preview, error)
 	// Branch starts a run that shares another's history before one step.
 	Branch(ctx context.Context, request BranchRequest) (journal.Run, error)
 	// KeepStudy keeps the result of a search beside a run.

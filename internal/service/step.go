@@ -240,15 +240,21 @@ func (l *Local) forecastForGate(
 	return forecast, err
 }
 
-// forecast rehearses a draft to its end in a branch, for the sake of the step that begins a phase.
-// The run itself stays as it is, since the gate may yet refuse the step.
+// forecast is rehearseAside for the sake of the step that begins a phase, which the gate may yet refuse.
 func (l *Local) forecast(
 	ctx context.Context, run journal.Run, d draft, outline journal.Outline, phase int,
 ) (journal.Run, error) {
-	step, shared := d.plan.Steps[phase-1], phase-1
+	step := d.plan.Steps[phase-1]
+	return l.rehearseAside(ctx, run, d, outline, phase-1, step.ID+" on "+display.Time(d.plan.Time(step.At)))
+}
+
+// rehearseAside takes a draft to its end, in a branch that shares a run's first steps. The run stays as it is.
+func (l *Local) rehearseAside(
+	ctx context.Context, run journal.Run, d draft, outline journal.Outline, shared int, note string,
+) (journal.Run, error) {
 	name := l.forecastName(ctx, run, shared, outline.Inputs)
 	branch, err := l.write(aside(ctx), d, journal.Command{
-		Run: name, Note: step.ID + " on " + display.Time(d.plan.Time(step.At)),
+		Run: name, Note: note,
 		Branch: &journal.Branch{
 			// A rehearsal's is a background run, so that they are deleted together.
 			Register: journal.Register{Outline: outline, Target: len(outline.Phases) - 1, Background: !run.Actual},
@@ -260,7 +266,7 @@ func (l *Local) forecast(
 	}
 	branch, err = Await(ctx, l, branch, Wait{Patience: Patience})
 	if err == nil && branch.Inputs != outline.Inputs {
-		err = fault.Refusedf("run %s, which forecasts the step, has just been amended", name).WithFix("ask again")
+		err = fault.Refusedf("run %s, which is the forecast, has just been amended", name).WithFix("ask again")
 	}
 	return branch, err
 }

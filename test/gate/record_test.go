@@ -97,6 +97,8 @@ type record struct {
 	// joined is set if an update has brought a resolver since the last whole population.
 	joined bool
 	script []command
+	// send, unless nil, stands in for Amend.
+	send func(service.AmendRequest) error
 }
 
 // A command is a command line, with the files that it names.
@@ -106,15 +108,19 @@ type command struct {
 }
 
 func newRecord(t *testing.T, seed uint64, resolvers int) *record {
+	return newRun(t, seed, resolvers, service.RehearseRequest{Actual: true, Seed: 1})
+}
+
+func newRun(t *testing.T, seed uint64, resolvers int, request service.RehearseRequest) *record {
 	r := &record{T: t, Cluster: servicetest.New(), inputs: firstInputs(resolvers), random: rand.New(rand.NewPCG(seed, 67))}
 	r.crowd = []byte("id,users,software\n")
 	for i := range resolvers/2 - len(r.rows) {
 		r.crowd = fmt.Appendf(r.crowd, "isp%d,10,bind\n", i)
 	}
 	files := r.files(&r.inputs)
-	must.Have(r.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: planOf(&r.inputs), Population: must.Have(r.upload(files)), Actual: true, Seed: 1,
-	}))
+	request.Run, request.Plan = "real", planOf(&r.inputs)
+	request.Population = must.Have(r.upload(files))
+	must.Have(r.Rehearse(t.Context(), request))
 	r.note("rehearse plan.json --actual --name real --seed 1"+populationFlags, append(files, planFile(&r.inputs))...)
 	r.Compute(t, "real")
 	return r
@@ -177,7 +183,9 @@ func (r *record) amend(w write) (err error) {
 	default:
 		request.Update = rows("update", w.update)
 	}
-	if err == nil {
+	if err == nil && r.send != nil {
+		err = r.send(request)
+	} else if err == nil {
 		_, err = r.Amend(r.Context(), request)
 	}
 	if err == nil {

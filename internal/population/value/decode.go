@@ -35,6 +35,15 @@ func DecodeCell(field int, encoded string) (Node, error) {
 	return n, nil
 }
 
+// Written returns a stored cell as a file has it, on one line. An empty one stays empty.
+func Written(field int, encoded string) (string, error) {
+	if encoded == "" {
+		return "", nil
+	}
+	n, err := DecodeCell(field, encoded)
+	return n.Flow(), err
+}
+
 // DecodeValue reads one value of a kind, and reports whether it was written at all.
 func DecodeValue(in *Cursor, k *Kind, depth int) (n Node, written bool) {
 	switch o := Op(in.Byte()); {
