@@ -23,7 +23,7 @@ func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
 	if change == "" {
 		return
 	}
-	intended := at + c.plan.Propagation() + c.cachedTTL(at-1)
+	intended := at + c.plan.PropagationBy(at) + c.cachedTTL(at-1)
 	met := rehearsed.SoundFrom(zone)(max(intended, olderSetsExpire(zone, rehearsed, at))-1) + 1
 	if c.plan.End >= met {
 		return
@@ -50,7 +50,7 @@ func (c *checker) lastChange() (at int64, name string) {
 		if p.value > met && p.From > at {
 			at, name = p.From, "a zone-signing key makes the key set larger than before"
 		}
-		if p.From == 0 || p.To-p.From >= c.plan.Propagation()+c.cachedTTL(p.From-1) {
+		if p.From == 0 || p.To-p.From >= c.plan.PropagationBy(p.From)+c.cachedTTL(p.From-1) {
 			met = max(met, p.value)
 		}
 	}

@@ -106,7 +106,7 @@ func (c *checker) takeOver(key string, s standing, at int64, later *checker) {
 // It counts a whole signature life, so it holds however recently the previous set was signed.
 func (c *checker) replayWait(changed int64) int64 {
 	validity := c.plan.Zone.SignatureValidity
-	return max(validity, c.plan.Propagation()) + 2*probeGap(min(validity, c.cachedTTL(changed)))
+	return max(validity, c.plan.PropagationBy(changed)) + 2*probeGap(min(validity, c.cachedTTL(changed)))
 }
 
 // retirements checks each key that is revoked or leaves the set.
@@ -141,7 +141,8 @@ func (c *checker) revocation(key string, step int) {
 			c.require(earlyRevocation, gap{
 				key, replaced, c.plan.Steps[step].At, "%s is revoked %s after another key takes over",
 			},
-				c.plan.Propagation()+c.cachedTTL(replaced-1), "for the sets that only it signed to leave the caches")
+				c.plan.PropagationBy(replaced)+c.cachedTTL(replaced-1),
+				"for the sets that only it signed to leave the caches")
 			return
 		}
 	}

@@ -38,7 +38,7 @@ func (c *checker) setSizes() []period[int] {
 func (c *checker) sizes() {
 	for _, p := range c.setSizes() {
 		c.Responses = append(c.Responses, Response{From: c.plan.Time(p.From), To: c.plan.Time(p.To), Bytes: p.value})
-		switch bytes, limit := c.tightest(p.value); {
+		switch bytes, limit := c.tightest(p.value, p.Span); {
 		case bytes <= limit:
 		case bytes == p.value:
 			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d", c.during(p.Span), bytes, limit)
@@ -62,7 +62,7 @@ func (c *checker) denials() {
 				"which no DNS message holds. Let fewer zone-signing keys sign at once", c.during(p.Span), p.value)
 			continue
 		}
-		bytes, limit := c.tightest(p.value)
+		bytes, limit := c.tightest(p.value, p.Span)
 		if bytes <= limit {
 			continue
 		}
@@ -80,9 +80,15 @@ func (c *checker) denials() {
 // tightest returns the size at which a reply is truncated on its way from some site to a resolver with the common
 // buffer, and the limit that it is over. A cookie counts only where the reply fits without one.
 // For a reply that always fits, the size is not over the limit.
-func (c *checker) tightest(reply int) (bytes, limit int) {
+func (c *checker) tightest(reply int, span keyset.Span) (bytes, limit int) {
 	plain, withCookie := CommonBuffer, dns.MaxMsgSize
-	for _, site := range c.timeline.Sites {
+	var sites []keyset.Site
+	for _, layout := range c.timeline.Layouts {
+		if layout.From < span.To && span.From < layout.To {
+			sites = append(sites, layout.Sites...)
+		}
+	}
+	for _, site := range sites {
 		plain = min(plain, site.MaxReply)
 		if site.Cookies {
 			withCookie = min(withCookie, site.MaxReply, CommonBuffer)

@@ -29,7 +29,7 @@ func (c *checker) zoneKeyRolls() {
 			next := successor(old, c.timeline.VerifiableZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Published.From })
 			since := next.Published.From
-			needed := c.plan.Propagation() + c.cachedTTL(since-1)
+			needed := c.plan.PropagationBy(since) + c.cachedTTL(since-1)
 			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
 				c.require(byMethod(zskPrePublication, old, next), published, needed,
@@ -39,7 +39,7 @@ func (c *checker) zoneKeyRolls() {
 		if at := old.Published.To; whole.Contains(at) {
 			next := successor(old, c.timeline.PublishedZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Signing.From })
-			since, needed := next.Signing.From, c.plan.Propagation()+c.plan.Zone.MaxTTL
+			since, needed := next.Signing.From, c.plan.PropagationBy(next.Signing.From)+c.plan.Zone.MaxTTL
 			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
 				c.require(byMethod(zskRemoval, old, next), retired, needed,
@@ -143,7 +143,7 @@ func (c *checker) signatures() {
 	for i, set := range sets {
 		servedUntil := c.plan.End
 		if i+1 < len(sets) {
-			servedUntil = min(servedUntil, sets[i+1].From+c.plan.Propagation())
+			servedUntil = min(servedUntil, sets[i+1].From+c.plan.PropagationBy(sets[i+1].From))
 		}
 		expired := max(set.Expiration+1, 0)
 		if expired < servedUntil {

@@ -8,7 +8,7 @@ func (t *Timeline) Arrival(zone plan.Zone, due int64) int64 {
 	signed := resumed(faults(zone, plan.SignerStopped), due)
 	first, last := Never, signed
 	for i := range t.Sites {
-		unhindered := signed + t.Sites[i].Propagation
+		unhindered := t.Sites[i].Reaches(signed)
 		thawed := resumed(t.Sites[i].Frozen, unhindered)
 		held, _ := t.Served(i, unhindered)
 		first, last = min(first, thawed), max(last, unhindered, min(thawed, t.Sets[held].Expiration+1))
@@ -19,13 +19,12 @@ func (t *Timeline) Arrival(zone plan.Zone, due int64) int64 {
 // SoundFrom returns a function that finds the first moment, from a given one on, at which some site answers and no
 // bad signature is about.
 func (t *Timeline) SoundFrom(zone plan.Zone) func(at int64) int64 {
-	fastest := Never
-	for i := range t.Sites {
-		fastest = min(fastest, t.Sites[i].Propagation)
-	}
 	bad := faults(zone, plan.BadSignatures)
 	for i, span := range bad {
-		bad[i] = Span{From: span.From + fastest, To: t.Arrival(zone, span.To)}
+		bad[i] = Span{From: Never, To: t.Arrival(zone, span.To)}
+		for _, site := range t.Sites {
+			bad[i].From = min(bad[i].From, site.Reaches(span.From))
+		}
 	}
 	bad = Merge(bad)
 	return func(at int64) int64 { return t.firstSound(bad, at) }
@@ -33,14 +32,15 @@ func (t *Timeline) SoundFrom(zone plan.Zone) func(at int64) int64 {
 
 func (t *Timeline) firstSound(bad []Span, at int64) int64 {
 	for {
-		answers := Never
-		for i := range t.Sites {
-			if t.Sites[i].Share > 0 {
-				answers = min(answers, resumed(t.Sites[i].Outages[UDP], at))
+		layout := t.LayoutAt(at)
+		answers := layout.To
+		for _, site := range layout.Sites {
+			if site.Share > 0 {
+				answers = min(answers, resumed(site.Outages[UDP], at))
 			}
 		}
 		at = resumed(bad, answers)
-		if at == answers {
+		if at == answers && (at < layout.To || at == Never) {
 			return at
 		}
 	}
@@ -51,7 +51,7 @@ func (t *Timeline) Lag() int64 {
 	fastest, slowest := Never, int64(0)
 	for i := range t.Sites {
 		if site := &t.Sites[i]; site.Share > 0 {
-			fastest, slowest = min(fastest, site.Propagation), max(slowest, site.Propagation)
+			fastest, slowest = min(fastest, site.Soonest), max(slowest, site.Propagation)
 		}
 	}
 	return slowest - fastest

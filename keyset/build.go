@@ -20,7 +20,8 @@ func Build(p *plan.Plan) (*Timeline, error) {
 
 // buildFrom begins with the last turn of the signing cycle that is so long before the start.
 func buildFrom(p *plan.Plan, lookback int64) (*Timeline, error) {
-	t := &Timeline{Start: p.Start, Keys: keys(p), DataTTL: p.Zone.MaxTTL, Sites: sites(p), End: p.End}
+	t := &Timeline{Start: p.Start, Keys: keys(p), DataTTL: p.Zone.MaxTTL, Layouts: layouts(p), End: p.End}
+	t.Sites = t.Layouts[0].Sites
 	t.InitialSigners, t.ResignEvery = t.Named(p.Initial.Established()...), p.Zone.ResignEvery
 	states := p.States()
 	t.Phases = t.phases(p, states)

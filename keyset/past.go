@@ -35,6 +35,10 @@ func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
 	}
 	t.FirstDate, t.Origin = firstDate, origin
 	t.Prelude = prelude
+	for i := range t.Layouts[1:] { // Everybody begins in the first.
+		t.Layouts[i].To = max(t.Layouts[i].To, origin)
+		t.Layouts[i+1].From = t.Layouts[i].To
+	}
 	return t, nil
 }
 
@@ -62,6 +66,7 @@ func firstChange(p *plan.Plan) int64 {
 		dates = append(dates, fault.From)
 	}
 	for _, site := range p.Sites {
+		dates = append(dates, valueOr(site.From, Never))
 		for _, outage := range site.Outages {
 			dates = append(dates, outage.From)
 		}

@@ -17,9 +17,11 @@ const (
 	Transports
 )
 
-// Site is one place that serves the root.
+// Site is one place that serves the root, in one Layout.
 type Site struct {
 	Name string
+	// From is when it arrives, or Always.
+	From int64
 	// Share is the part of the resolvers that call this site home, in parts per billion.
 	Share int64
 	// Capacity is the attempts served each second, or Unlimited, until the first of Changes, which are sorted.
@@ -27,7 +29,9 @@ type Site struct {
 	Changes  [Transports][]Change
 	// Connections is the most that it holds open over TCP, or zero for any number. It closes each after Idle seconds.
 	Connections, Idle int64
-	Propagation       int64
+	// Soonest and Propagation are the least and the greatest of the delays that it has had so far.
+	Soonest, Propagation int64
+	delays               []delay
 	// MaxReply is the most bytes that the site sends over UDP. Cookies is set if it answers DNS cookies (RFC 7873).
 	MaxReply int
 	Cookies  bool
@@ -61,7 +65,7 @@ func (s *Site) CapacityAt(transport Transport, at int64) (capacity, until int64)
 }
 
 // Receives returns when the site begins to serve a zone that is at least as new as a moment at the signer.
-func (s *Site) Receives(signed int64) int64 { return resumed(s.Frozen, signed+s.Propagation) }
+func (s *Site) Receives(signed int64) int64 { return resumed(s.Frozen, s.Reaches(signed)) }
 
 // Served returns the index of the set that a site serves at a moment, and a time until which it goes on serving it.
 // A frozen site keeps the set of the second before it froze.
@@ -72,25 +76,25 @@ func (t *Timeline) Served(site int, at int64) (set int, until int64) {
 	if next < len(s.Frozen) {
 		frozen := s.Frozen[next]
 		if frozen.Contains(at) {
-			return t.SetAt(frozen.From - 1 - s.Propagation), frozen.To
+			return t.SetAt(s.Newest(frozen.From - 1)), frozen.To
 		}
 		until = frozen.From
 	}
-	set = t.SetAt(at - s.Propagation)
+	set = t.SetAt(s.Newest(at))
 	if set+1 < len(t.Sets) {
-		until = min(until, t.Sets[set+1].From+s.Propagation)
+		until = min(until, s.Reaches(t.Sets[set+1].From))
 	}
 	return set, until
 }
 
+// sites returns what is the same of each in every layout.
 func sites(p *plan.Plan) (sites []Site) {
 	for _, s := range p.Sites {
 		site := Site{
-			Name: s.Name, Share: s.Share, Propagation: s.Propagation, MaxReply: s.MaxReply, Cookies: !s.NoCookies,
+			Name: s.Name, From: s.Arrives(),
 			Capacity: [Transports]int64{
 				UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited),
 			},
-			Connections: valueOr(s.TCPConnections, 0), Idle: s.TCPIdle,
 			Outages: [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
 		}
 		for _, frozen := range s.Frozen {

@@ -110,7 +110,9 @@ type Timeline struct {
 	BadData []Span
 	// ResignEvery is the signing cycle.
 	ResignEvery int64
-	Sites       []Site
+	// Layouts run from Always to Never, and Sites are those of the first.
+	Layouts []Layout
+	Sites   []Site
 	// Phases has the baseline, which is empty if a step is at the very start, and then one for each step.
 	Phases []Phase
 	End    int64

@@ -43,7 +43,7 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 		{"start", "", before.Start == after.Start},
 		{"zone", "add faults or change rolls", slices.Equal(old.zoneBefore(present), amended.zoneBefore(present))},
 		{"initial", "", reflect.DeepEqual(before.Initial, after.Initial)},
-		{"sites", "add outages, frozen or changes",
+		{"sites", "add sites, outages, frozen or changes",
 			slices.Equal(old.sitesBefore(present), amended.sitesBefore(present))},
 	} {
 		if part.same {
@@ -76,7 +76,9 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	return nil
 }
 
-func stepAt(steps []stepFile, i int) []stepFile { return steps[min(i, len(steps)):min(i+1, len(steps))] }
+func stepAt(steps []stepFile, i int) []stepFile {
+	return steps[min(i, len(steps)):min(i+1, len(steps))]
+}
 
 // Differences lists the values in which a later plan differs, also those that follow from others.
 func Differences(old, amended *Plan) ([]diff.Value, error) {
@@ -99,11 +101,11 @@ func differences(before, after planFile, part string) string {
 	return "from the record to the file, " + strings.Join(words, "; ")
 }
 
-// before writes the plan without the faults, outages and changes that begin from a moment on.
+// before writes the plan without the faults, sites, outages and changes that begin from a moment on.
 func (p *Plan) before(at int64) planFile {
 	past := p.SpelledOut()
 	past.Zone.Faults = begun(p.Zone.Faults, func(f Fault) bool { return f.From >= at })
-	past.Sites = slices.Clone(p.Sites)
+	past.Sites = begun(p.Sites, func(s Site) bool { return s.Arrives() >= at })
 	for i, s := range past.Sites {
 		past.Sites[i].Outages = begun(s.Outages, func(o Outage) bool { return o.From >= at })
 		past.Sites[i].Frozen = begun(s.Frozen, func(f Period) bool { return f.From >= at })
@@ -112,7 +114,9 @@ func (p *Plan) before(at int64) planFile {
 	return past.file()
 }
 
-func begun[T any](all []T, isLater func(T) bool) []T { return slices.DeleteFunc(slices.Clone(all), isLater) }
+func begun[T any](all []T, isLater func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), isLater)
+}
 
 func hasShape(key, shape dnskey.Key) bool {
 	return shape == dnskey.Key{Algorithm: key.Algorithm, Bits: key.Bits, Sizes: key.Sizes}

@@ -3,14 +3,15 @@ package plan
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// HashBefore hashes what the zone and the sites do before a moment. An outage, fault, roll or change
-// that begins later does not reach it, and neither does the length of one that is still going on.
+// HashBefore hashes what the zone and the sites do before a moment. An outage, fault, roll, site or
+// change that begins later does not reach it, and nor does the length of one that is still going on.
 func (p *Plan) HashBefore(at int64) [sha256.Size]byte {
 	return sha256.Sum256([]byte(strings.Join(append(p.zoneBefore(at), p.sitesBefore(at)...), "\n")))
 }
@@ -54,6 +55,12 @@ func (p *Plan) zoneBefore(at int64) []string {
 func (p *Plan) sitesBefore(at int64) []string {
 	f := facts{before: at}
 	for i, s := range p.Sites {
+		if s.Arrives() >= at {
+			break
+		}
+		if s.From != nil {
+			f.add(i, "from", *s.From)
+		}
 		f.add(i, s.Name, s.Share, s.Propagation, cmp.Or(s.MaxReply, DefaultMaxReply), s.NoCookies,
 			formatCapacity(s.UDPPerSecond), formatCapacity(s.TCPPerSecond))
 		if s.TCPConnections != nil {
@@ -67,6 +74,10 @@ func (p *Plan) sitesBefore(at int64) []string {
 		}
 		for _, change := range s.Changes {
 			f.addPeriod(change.At, 0, i, formatCapacity(change.UDPPerSecond), formatCapacity(change.TCPPerSecond))
+			if change.reshapes() {
+				written, _ := json.Marshal(p.changeFile(change)) // It has only strings, numbers and flags.
+				f.addPeriod(change.At, 0, i, string(written))
+			}
 		}
 	}
 	return f.sorted()

@@ -132,7 +132,10 @@ func (i Initial) Established() []string {
 // Site is one place that serves the root.
 type Site struct {
 	Name string
-	// Share is the part of the resolvers that call this site home. The shares add up to input.Whole.
+	// From is when it goes into service, or nil if it always has been. The sites are in that order.
+	From *int64 `json:",omitempty"`
+	// Share is the part of the resolvers that call this site home. Those of the sites without a From add up to
+	// input.Whole. Any other takes its own from the rest, in proportion.
 	Share int64
 	// UDPPerSecond and TCPPerSecond are nil where there is no limit.
 	UDPPerSecond, TCPPerSecond *int64
@@ -157,10 +160,15 @@ const DefaultMaxReply = 1232
 // DefaultTCPIdle is that of BIND.
 const DefaultTCPIdle = 30
 
-// Change gives a site new capacities from At on. One that is nil stays as it was.
+// Change gives a site new settings from At on. One that is nil or zero stays as it was.
 type Change struct {
 	At                         int64
 	UDPPerSecond, TCPPerSecond *int64
+	// Propagation holds for what is signed from then on.
+	Share, Propagation, TCPConnections *int64 `json:",omitempty"`
+	TCPIdle                            int64  `json:",omitempty"`
+	MaxReply                           int    `json:",omitempty"`
+	Cookies                            *bool  `json:",omitempty"`
 }
 
 // Outage is a time in which a site does not answer.
@@ -210,10 +218,20 @@ func (p *Plan) StepIDs() []string {
 // KeyNames returns the names of the keys, sorted.
 func (p *Plan) KeyNames() []string { return slices.Sorted(maps.Keys(p.Keys)) }
 
-// Propagation is the delay of the slowest site.
-func (p *Plan) Propagation() (slowest int64) {
+// Propagation is the delay of the slowest site at any time.
+func (p *Plan) Propagation() int64 { return p.PropagationBy(Never) }
+
+// PropagationBy is the longest delay that any site has had by a moment.
+func (p *Plan) PropagationBy(at int64) (slowest int64) {
 	for _, site := range p.Sites {
-		slowest = max(slowest, site.Propagation)
+		if site.Arrives() <= at {
+			slowest = max(slowest, site.Propagation)
+		}
+		for _, c := range site.Changes {
+			if c.Propagation != nil && c.At <= at {
+				slowest = max(slowest, *c.Propagation)
+			}
+		}
 	}
 	return slowest
 }
@@ -229,5 +247,5 @@ func (p *Plan) Lookback() int64 {
 			stuckSince = min(stuckSince, frozen.From)
 		}
 	}
-	return max(p.Zone.DNSKEYTTL, p.Zone.MaxTTL) + p.Propagation() - stuckSince
+	return max(p.Zone.DNSKEYTTL, p.Zone.MaxTTL) + p.PropagationBy(-1) - stuckSince
 }

@@ -51,13 +51,14 @@ func (u unsaid) keyFile(key dnskey.Key, bits place) keyFile {
 
 // shares returns those to write for the sites: the file's, unless they have been changed since.
 func (p *Plan) shares() []*int64 {
-	balanced, _ := balance(p.givenShares)
-	if slices.EqualFunc(balanced, p.Sites, func(share int64, s Site) bool { return share == s.Share }) {
-		return p.givenShares
-	}
 	shares := make([]*int64, len(p.Sites))
 	for i := range p.Sites {
 		shares[i] = &p.Sites[i].Share
+	}
+	balanced, _ := balance(p.givenShares)
+	first := slices.DeleteFunc(slices.Clone(p.Sites), func(s Site) bool { return s.From != nil })
+	if slices.EqualFunc(balanced, first, func(share int64, s Site) bool { return share == s.Share }) {
+		copy(shares, p.givenShares)
 	}
 	return shares
 }

@@ -103,6 +103,7 @@ type initialFile struct {
 
 type siteFile struct {
 	Name           string       `json:"name"`
+	From           string       `json:"from,omitempty"`
 	Share          string       `json:"share,omitempty"`
 	UDPPerSecond   *int64       `json:"udp_per_second,omitempty"`
 	TCPPerSecond   *int64       `json:"tcp_per_second,omitempty"`
@@ -128,6 +129,13 @@ type changeFile struct {
 	At           string `json:"at"`
 	UDPPerSecond *int64 `json:"udp_per_second,omitempty"`
 	TCPPerSecond *int64 `json:"tcp_per_second,omitempty"`
+
+	Share          string `json:"share,omitempty"`
+	TCPConnections *int64 `json:"tcp_connections,omitempty"`
+	TCPIdle        string `json:"tcp_idle,omitempty"`
+	Propagation    string `json:"propagation,omitempty"`
+	MaxReply       int    `json:"max_reply,omitempty"`
+	Cookies        *bool  `json:"cookies,omitempty"`
 }
 
 type stepFile struct {
@@ -237,7 +245,7 @@ func (p *Plan) seriesFile(i int, series Series) seriesFile {
 
 func (p *Plan) siteFile(site Site, share *int64) siteFile {
 	file := siteFile{
-		Name:         site.Name,
+		Name: site.Name, From: p.optionalDate(site.From),
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
 		TCPConnections: site.TCPConnections, TCPIdle: unlessZero(site.TCPIdle),
 	}
@@ -260,7 +268,21 @@ func (p *Plan) siteFile(site Site, share *int64) siteFile {
 		file.Frozen = append(file.Frozen, periodFile{From: p.Date(f.From), For: input.FormatDuration(f.For)})
 	}
 	for _, c := range site.Changes {
-		file.Changes = append(file.Changes, changeFile{p.Date(c.At), c.UDPPerSecond, c.TCPPerSecond})
+		file.Changes = append(file.Changes, p.changeFile(c))
+	}
+	return file
+}
+
+func (p *Plan) changeFile(c Change) changeFile {
+	file := changeFile{
+		At: p.Date(c.At), UDPPerSecond: c.UDPPerSecond, TCPPerSecond: c.TCPPerSecond, MaxReply: c.MaxReply,
+		TCPConnections: c.TCPConnections, TCPIdle: unlessZero(c.TCPIdle), Cookies: c.Cookies,
+	}
+	if c.Share != nil {
+		file.Share = input.FormatShare(*c.Share)
+	}
+	if c.Propagation != nil {
+		file.Propagation = input.FormatDuration(*c.Propagation)
 	}
 	return file
 }

@@ -95,6 +95,9 @@ func (im *planImport) borrow(p *plan.Plan) {
 	}
 	shift := im.Base.Start.Unix() - p.Start.Unix()
 	for _, site := range im.Base.Sites {
+		if site.From != nil {
+			site.From = new(*site.From + shift)
+		}
 		site.Outages = slices.Clone(site.Outages)
 		for i := range site.Outages {
 			site.Outages[i].From += shift

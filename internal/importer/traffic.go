@@ -100,7 +100,7 @@ func (im *trafficImport) noteCaptures() {
 		im.sites = append(im.sites, im.Plan.Sites[i].Name)
 	}
 	var missing []string
-	for _, site := range im.Plan.Sites {
+	for _, site := range im.Plan.SitesAt(covered.End() - im.Plan.Start.Unix()) {
 		if !slices.Contains(im.sites, site.Name) {
 			missing = append(missing, site.Name)
 		}

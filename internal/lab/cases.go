@@ -45,6 +45,10 @@ func NewRehearsal(p *plan.Plan, people *population.Population, seed uint64) (*Re
 	if err := people.Check(p); err != nil {
 		return nil, err
 	}
+	if len(p.Layouts()) > 1 {
+		return nil, fault.BadInputf("the lab's sites cannot arrive, or change in more than a rate").
+			WithFix("try each of their settings in a plan of its own")
+	}
 	timeline, err := keyset.Build(p)
 	if err != nil {
 		return nil, err

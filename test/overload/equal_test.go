@@ -3,6 +3,7 @@ package overload
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -46,6 +47,30 @@ func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 	})
 }
 
+func TestSitesThatArriveOrChangeEqualThePlainSchedulers(t *testing.T) {
+	testsize.Long(t)
+	kinds := []func(uint64) populationtest.Case{
+		randomCase, randomCase, randomCase,
+		func(seed uint64) populationtest.Case { return populationtest.Sized(seed, 8) },
+		func(seed uint64) populationtest.Case { return populationtest.Changing(seed, 24).Recent() },
+		func(seed uint64) populationtest.Case { return populationtest.Watched(seed, 40).Recent() },
+		func(seed uint64) populationtest.Case { return populationtest.Brief(seed, 40).Recent() },
+	}
+	var short atomic.Uint64
+	t.Cleanup(func() {
+		t.Logf("%d of %d inputs had drops", short.Load(), *cases)
+		if *cases >= 12 && short.Load() < *cases/3 {
+			t.Error("too few had drops for this test to mean anything")
+		}
+	})
+	draw := func(seed uint64) populationtest.Case { return kinds[seed%uint64(len(kinds))](seed).Reshaped(seed) }
+	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
+		if compareWithPlain(t, jobOf(t, c, seed)).dropped() {
+			short.Add(1)
+		}
+	})
+}
+
 // compareWithPlain returns the whole play. The usual rehearsal, which trusts its census, must agree as far as it goes.
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
@@ -66,6 +91,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 				t.Fatalf("%s in %s (-plain +played):\n%s", whole.id(i), p.Step, cmp.Diff(want.Records[i][phase], record))
 			}
 		}
+		want.Loads[phase] = inService(t, job, want.Loads[phase], p.To)
 		if diff := cmp.Diff(want.Loads[phase], p.Sites, exactFigures(job)); diff != "" {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
@@ -81,6 +107,18 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 		}
 	}
 	return whole
+}
+
+// inService leaves out the sites that arrive after a phase. Nobody may have asked those.
+func inService(t *testing.T, job *engine.Job, sites []report.Site, end time.Time) []report.Site {
+	t.Helper()
+	arrived := len(job.Plan().SitesAt(max(end.Unix()-job.Plan().Start.Unix(), 1) - 1))
+	for _, site := range sites[arrived:] {
+		if site.UDP.Peak+site.TCP.Peak > 0 {
+			t.Errorf("%s is asked before it arrives", site.Name)
+		}
+	}
+	return sites[:arrived]
 }
 
 // exactFigures leaves out of a comparison what comes from a census's sample.
@@ -161,13 +199,15 @@ func judgePlainly(t *testing.T, job rehearsal, o *reference.Outcome) (phases []r
 // checkWhenNeeded holds that against the plan, since the plain scheduler does not say what a site needs.
 func checkWhenNeeded(t *testing.T, job *engine.Job, sites []report.Site) {
 	t.Helper()
-	for i, planned := range job.Timeline().Sites {
+	for i := range sites {
 		for transport := range keyset.Transports {
 			l := load.LaneOf(&sites[i], transport)
 			if l.Needed == 0 || l.Capacity == nil {
 				continue
 			}
-			want, _ := planned.CapacityAt(transport, l.NeededAt.Unix()-job.Plan().Start.Unix())
+			at := l.NeededAt.Unix() - job.Plan().Start.Unix()
+			planned := job.Timeline().LayoutAt(at).Sites[i]
+			want, _ := planned.CapacityAt(transport, at)
 			if transport == keyset.TCP && planned.Connections > 0 {
 				want = min(want, planned.Connections/planned.Idle)
 			}

@@ -106,8 +106,10 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 		return nil, err
 	}
 	from, load := window(at.in(phases), o.Seconds)
-	now := from.Unix() - timeline.Start.Unix() - timeline.Sites[at.site].Propagation
-	s, err := start(ctx, o, timeline, &timeline.Sites[at.site], now)
+	second := from.Unix() - timeline.Start.Unix()
+	site := &timeline.LayoutAt(second).Sites[at.site]
+	now := site.Newest(second)
+	s, err := start(ctx, o, timeline, site, now)
 	if err != nil {
 		return nil, err
 	}

@@ -188,8 +188,9 @@ func withEither(ways []value.Row, field int, stored string) []value.Row {
 	return both
 }
 
+const wholeOverIPv6 = keyset.UnfragmentedBytes - 20
+
 func (d *derivation) mayGetFragments() bool {
-	const wholeOverIPv6 = keyset.UnfragmentedBytes - 20
 	if in := value.CursorAt(d.row[value.EDNS]); value.Op(in.Byte()) == value.OpNumber && in.Int() <= wholeOverIPv6 {
 		return false
 	}

@@ -61,6 +61,12 @@ func OutlineOf(t *keyset.Timeline) Outline {
 	for i := range t.Sites {
 		o.MaxReply = max(o.MaxReply, t.Sites[i].MaxReply)
 	}
+	fragments := func(s keyset.Site) bool { return s.MaxReply > wholeOverIPv6 }
+	for _, later := range t.Layouts[1:] { // No row can tell any other change, so that leaves the phases their keys.
+		if o.MaxReply <= wholeOverIPv6 && slices.ContainsFunc(later.Sites, fragments) {
+			o.MaxReply = keyset.MaxReplyBytes
+		}
+	}
 	return o
 }
 

@@ -60,7 +60,7 @@ func (l Look) views(s *load.Schedule) []View {
 func (v *View) sampledWith(t *keyset.Timeline) (sites uint64) {
 	var shared uint64
 	for i := range t.Sites {
-		if t.Sites[i].Share > 0 {
+		if !isApart(&t.Sites[i]) {
 			shared |= 1 << i
 		}
 	}

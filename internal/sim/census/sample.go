@@ -49,7 +49,7 @@ func (s Sample) grains(t *keyset.Timeline) []int64 {
 	grains := make([]int64, len(t.Sites))
 	for i := range grains {
 		grain := usual
-		if t.Sites[i].Share == 0 {
+		if isApart(&t.Sites[i]) {
 			grain /= denserApart
 		}
 		if inView>>i&1 == 1 {
@@ -60,6 +60,9 @@ func (s Sample) grains(t *keyset.Timeline) []int64 {
 	}
 	return grains
 }
+
+// isApart reports whether a site is only ever asked by resolvers that can ask no other.
+func isApart(s *keyset.Site) bool { return s.Share == 0 && s.From == keyset.Always }
 
 // next returns the sample of the next closer look at a view, and reports whether that is any denser.
 func (s Sample) next(t *keyset.Timeline, v View) (next Sample, isDenser bool) {

@@ -19,6 +19,13 @@ func FirstStrain(ctx context.Context, sheets Sheets) (int64, error) {
 		return s.Origin, nil
 	}
 	firsts, err := eachLedger(ctx, sheets, true, func(l *ledger) int64 { return l.firstStrain(ctx) })
+	for _, layout := range s.Layouts { // The ledgers know only the first limits on connections.
+		if !slices.EqualFunc(layout.Sites, s.Sites, func(a, b keyset.Site) bool {
+			return a.Connections == b.Connections && a.Idle == b.Idle
+		}) {
+			firsts = append(firsts, layout.From)
+		}
+	}
 	return slices.Min(firsts), err
 }
 

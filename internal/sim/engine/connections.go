@@ -3,9 +3,11 @@ package engine
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
 // The lottery takes a site's connections for a rate, and a query for a part of one. That neither says what the site
@@ -32,6 +34,9 @@ func (r *Rehearsal) countWhole(ctx context.Context, c *census.Census) error {
 		}
 	}
 	c.Sites = whole.Sites
+	if !slices.ContainsFunc(s.Sites, func(site keyset.Site) bool { return site.Connections > 0 }) {
+		return nil // A limit that comes later must not bear on the time before.
+	}
 	c.BeginAt(s, strain)
 	if strain <= s.Origin || strain >= s.End {
 		return nil

@@ -90,8 +90,10 @@ func (d denialUsers) overTCP(s *load.Schedule, site, bytes int, span keyset.Span
 // addDenials adds them to what the sites need, and notes where they may not fit.
 func (r *Rehearsal) addDenials(ctx context.Context, c *census.Census) error {
 	j, fits := r.Job, c.LeastBuffer
-	for i := range j.root.Sites {
-		fits = min(fits, j.root.Sites[i].MaxReply)
+	for _, layout := range j.root.Layouts {
+		for _, site := range layout.Sites {
+			fits = min(fits, site.MaxReply)
+		}
 	}
 	if j.root.LargestDenial()+keyset.CookieBytes <= fits {
 		return nil

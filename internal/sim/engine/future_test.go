@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -216,17 +217,25 @@ func (o outcome) compareWithFuture(t *testing.T, future string, at int64) (compa
 	if err != nil || o.pop.Check(amended) != nil {
 		return false // Not every change suits every case.
 	}
+	o.compareWith(t, amended, fmt.Sprintf("%s at %d", future, at))
+	return true
+}
+
+// compareWith returns how many phases keep their keys under another plan.
+func (o outcome) compareWith(t *testing.T, amended *plan.Plan, what string) (kept int) {
+	t.Helper()
 	fresh := o.under(t, amended)
 	for phase := range min(len(o.phases), len(fresh.phases)) {
 		if o.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
 			continue
 		}
+		kept++
 		diff := cmp.Diff(o.phases[phase], fresh.phases[phase])
 		if diff != "" || !slices.Equal(o.shares[phase], fresh.shares[phase]) {
-			t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", future, at, phase, diff)
+			t.Errorf("if %s, phase %d has one key and two results:\n%s", what, phase, diff)
 		}
 	}
-	return true
+	return kept
 }
 
 // How the load of a phase is settled may depend on whether the phases before it can be a go.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -43,10 +44,11 @@ func keep(shelf Shelf, key Key, item any) {
 }
 
 func (j *Job) censusKey() Key {
-	return sha256.Sum256(append([]byte("census"), j.keys[j.Phases()-1][:]...))
+	return sha256.Sum256(fmt.Append([]byte("census"), j.keys[j.Phases()-1], len(j.plan.Sites)))
 }
 
-// legKeys returns the key of each phase of a play. Like the phase's own, it leaves out all that comes later.
+// legKeys returns the key of each phase of a play. Like the phase's own, it leaves out all that comes later,
+// but for the number of sites, since a leg has figures for each.
 func (j *Job) legKeys(p *Play) []Key {
 	keys := make([]Key, p.phases())
 	for phase := range keys {
@@ -55,7 +57,7 @@ func (j *Job) legKeys(p *Play) []Key {
 			return c.From >= end
 		})
 		unsure := p.Unsure[:min(2+phase, len(p.Unsure))]
-		determines := []any{j.keys[phase], p.Lottery, p.ShortFrom[:2+phase], unsure, terms}
+		determines := []any{j.keys[phase], p.Lottery, p.ShortFrom[:2+phase], unsure, terms, len(j.plan.Sites)}
 		keys[phase] = sha256.Sum256(must.Have(json.Marshal(determines)))
 	}
 	return keys

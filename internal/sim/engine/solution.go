@@ -44,6 +44,7 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 		p.Played = &report.Played{Lotteries: 1, Events: played.Events}
 		p.Sites = slices.Clone(played.Sites)
 	}
+	p.Sites = p.Sites[:min(len(p.Sites), schedule.SitesIn(phase))]
 	if s.Until < schedule.Phases[phase].To {
 		p.PlayedUntil = schedule.Time(s.Until)
 		if p.Decision == report.Go {

@@ -19,7 +19,13 @@ type passage struct {
 // passages holds the first of each errand. The shares must be final.
 type passages struct {
 	of       *Scene
-	byErrand map[resolver.Errand]*[8]passage
+	byErrand map[errandIn]*[8]passage
+}
+
+// An errandIn has the World too, since the same errand may meet other sites in another layout.
+type errandIn struct {
+	*resolver.World
+	resolver.Errand
 }
 
 // answeredUntil lists the resolver's detours in a span, and returns for how much of it the root is sure to answer.
@@ -41,9 +47,9 @@ func (p *Player) answeredUntil(span keyset.Span) int64 {
 func (p *Player) knownPassages() *[8]passage {
 	const mostErrands = 1 << 10
 	if p.passages.of != p.Scene || len(p.passages.byErrand) == mostErrands {
-		p.passages = passages{p.Scene, map[resolver.Errand]*[8]passage{}}
+		p.passages = passages{p.Scene, map[errandIn]*[8]passage{}}
 	}
-	errand := p.r.UsualErrand()
+	errand := errandIn{p.r.World, p.r.UsualErrand()}
 	known := p.passages.byErrand[errand]
 	if known == nil {
 		known = new([8]passage)

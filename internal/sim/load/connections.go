@@ -38,9 +38,13 @@ func (c *connections) overTCP(queries Rate, keeps int64) Rate {
 // WithoutConnections returns a timeline in which no site limits them.
 func WithoutConnections(t *keyset.Timeline) *keyset.Timeline {
 	free := *t
-	free.Sites = slices.Clone(t.Sites)
-	for i := range free.Sites {
-		free.Sites[i].Connections, free.Sites[i].Idle = 0, 0
+	free.Layouts = slices.Clone(t.Layouts)
+	for k := range slices.Backward(free.Layouts) {
+		free.Sites = slices.Clone(t.Layouts[k].Sites)
+		for i := range free.Sites {
+			free.Sites[i].Connections, free.Sites[i].Idle = 0, 0
+		}
+		free.Layouts[k].Sites = free.Sites
 	}
 	return &free
 }

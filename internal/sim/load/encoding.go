@@ -13,7 +13,7 @@ import (
 // The stored form of one phase's shares, in varints. The first phase has those of the past too.
 //
 //	format | seconds from the play's end to the phase's
-//	for each lane: bytes | for each change: seconds since the last | place
+//	for each lane that has arrived: bytes | for each change: seconds since the last | place
 //	for each Crowd: from | to | site | bytes | displaces
 //
 // The place is that of the share among the lane's distinct ones so far. A new one follows it, as a Code.
@@ -29,11 +29,14 @@ func (s *Schedule) stored(phase int) keyset.Span {
 	return span
 }
 
+// SitesIn counts those that have arrived by a phase's end. Even a baseline without a second has those of the start.
+func (s *Schedule) SitesIn(phase int) int { return s.Arrived(max(s.Phases[phase].To, 1)) }
+
 // Encode returns the stored form of a phase's shares, as far as they are before a second.
 func (s *Shares) Encode(phase int, until int64) []byte {
 	span := s.stored(phase)
 	data := binary.AppendUvarint([]byte{sharesFormat}, uint64(max(span.To-until, 0)))
-	for site := range s.lanes {
+	for site := range s.SitesIn(phase) {
 		for transport := range keyset.Transports {
 			changes := s.lanes[site][transport].encode(span.From, min(span.To, until))
 			data = append(binary.AppendUvarint(data, uint64(len(changes))), changes...)
@@ -79,19 +82,19 @@ func Decode(schedule *Schedule, phases ...[]byte) (*Shares, error) {
 	}
 	s := NewShares(schedule)
 	for phase, data := range phases {
-		if !s.decode(schedule.stored(phase), varint.Reader[[]byte]{Rest: data}) {
+		if !s.decode(schedule.stored(phase), schedule.SitesIn(phase), varint.Reader[[]byte]{Rest: data}) {
 			return nil, errDamagedShares
 		}
 	}
 	return s, nil
 }
 
-func (s *Shares) decode(span keyset.Span, in varint.Reader[[]byte]) (ok bool) {
+func (s *Shares) decode(span keyset.Span, sites int, in varint.Reader[[]byte]) (ok bool) {
 	if in.Byte() != sharesFormat {
 		return false
 	}
 	unplayed := in.UpTo(int64(in.Uint()), int(span.To-s.Origin))
-	changes := make([]varint.Reader[[]byte], len(s.lanes)*int(keyset.Transports))
+	changes := make([]varint.Reader[[]byte], sites*int(keyset.Transports))
 	for i := range changes {
 		changes[i].Rest = in.Take(int64(in.Uint()))
 	}

@@ -87,7 +87,9 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 	}
 	s.index()
 	for site := range s.silent {
-		s.longestIdle = max(s.longestIdle, t.Sites[site].Idle)
+		for _, layout := range t.Layouts {
+			s.longestIdle = max(s.longestIdle, layout.Sites[site].Idle)
+		}
 		for transport := range keyset.Transports {
 			var spans []keyset.Span
 			for _, g := range s.regimes {
@@ -111,9 +113,10 @@ func (s *Schedule) index() {
 }
 
 func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
-	g := Regime{Span: keyset.Span{From: from, To: keyset.Never}, Sites: make([]Site, len(t.Sites))}
+	layout := t.LayoutAt(from)
+	g := Regime{Span: keyset.Span{From: from, To: layout.To}, Sites: make([]Site, len(t.Sites))}
 	for i := range t.Sites {
-		planned, site := &t.Sites[i], &g.Sites[i]
+		planned, site := &layout.Sites[i], &g.Sites[i]
 		set, until := t.Served(i, from)
 		*site = SiteServing(planned, &t.Sets[set])
 		for transport := range keyset.Transports {

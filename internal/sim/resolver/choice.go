@@ -115,7 +115,7 @@ func (w *World) findOutages() []keyset.Span {
 // sitesSilent reports whether so many sites are out that a program may spend all its tries on them, and when that
 // may change (gives_up_on_silent_sites). A real one has given up with one site fewer than it has tries.
 func (w *World) sitesSilent(p *profile.Profile, now int64) (silent bool, until int64) {
-	if !p.GivesUpOnSilentSites || len(w.oneSiteOut) == 0 || len(w.Sites) < p.Tries {
+	if !p.GivesUpOnSilentSites || len(w.oneSiteOut) == 0 || w.Arrived(w.lasts.From+1) < p.Tries {
 		return false, keyset.Never
 	}
 	out, until := 0, keyset.Never

@@ -24,7 +24,7 @@ type DenialPath struct {
 
 // Joins reports whether the path may lead into a crowd. It leaves a home that is out of service.
 func (p DenialPath) Joins(s *load.Schedule, c load.Crowd) bool {
-	if p.From >= c.To || p.To <= c.From || !p.needsTCP(&s.Sites[c.Site], c.Bytes) {
+	if p.From >= c.To || p.To <= c.From || !p.needsTCP(&s.LayoutAt(c.From).Sites[c.Site], c.Bytes) {
 		return false
 	}
 	sites := s.RegimeAt(c.From).Sites
@@ -68,8 +68,10 @@ func (p DenialPath) needsTCP(site *keyset.Site, bytes int) bool {
 
 // AppendDenialPaths appends each of a resolver's users that can take to TCP, once.
 func (w *World) AppendDenialPaths(paths []DenialPath, r *population.Resolver, cacheAt CacheAt) ([]DenialPath, error) {
-	f := pathFinder{World: w, cacheAt: cacheAt, paths: paths}
-	f.addResolver(r, keyset.Span{From: keyset.Always, To: keyset.Never}, keyset.MaxReplyBytes)
+	f := pathFinder{cacheAt: cacheAt, paths: paths}
+	for _, f.World = range w.layouts {
+		f.addResolver(r, f.lasts, keyset.MaxReplyBytes)
+	}
 	return f.paths, f.err
 }
 
@@ -108,7 +110,7 @@ func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, clien
 func (f *pathFinder) addBehaviour(b *population.Behaviour, home int, span keyset.Span, client int) {
 	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0}
 	if p.Pinned {
-		p.Home = b.Site
+		p.Home = f.pinOf(b)
 	}
 	if b.LosesFragments() {
 		p.Buffer = min(p.Buffer, b.Unfragmented())

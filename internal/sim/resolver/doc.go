@@ -25,7 +25,7 @@
 //	what people do and see   upkeep, helper, late_repair, mend, pause, evidence, theft, snapshot
 //	what cannot be known     doubt, race, lapse, lingering, unsteady, untimed
 //	the records              account, standing, hidden
-//	the root and the origin  world, ailing, begin, prelude
+//	the root and the origin  world, layout, ailing, begin, prelude
 //	load and overload        path, tries, attempt, wait, flood, wire, relays, runner*, track, unplayed, spared, moved
 //	skipping time            consulted, class, shape, cue, effect, standin, sight, coast, hurry, lives, luck, detour
 //

@@ -47,8 +47,9 @@ func (r *Resolver) findLapses() {
 		}
 	}
 	b, c := r.behaviour, &r.clock
-	slow := min(c.offset, 0)-c.wander < c.slowestSafe(r.World, r.World.fastest)
-	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(max(c.offset, 0)+c.wander) {
+	w := r.World.layouts[len(r.World.layouts)-1] // It has the widest range of delays.
+	slow := min(c.offset, 0)-c.wander < c.slowestSafe(w, w.fastest)
+	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(w, max(c.offset, 0)+c.wander) {
 		return
 	}
 	var room [4]stage
@@ -157,8 +158,15 @@ func (r *Resolver) rejections(b *population.Behaviour) []keyset.Span {
 }
 
 // untimely is rejections, for a clock that keeps its offset.
-func (r *Resolver) untimely(b *population.Behaviour, c *clock) []keyset.Span {
-	return keyset.Merge(append(r.World.tooNew(b, c), r.tooOld(b, c)...))
+func (r *Resolver) untimely(b *population.Behaviour, c *clock) (spans []keyset.Span) {
+	for _, w := range r.World.layouts {
+		for _, span := range append(w.tooNew(b, c), r.tooOld(w, b, c)...) {
+			if span.From < w.lasts.To && w.lasts.From < span.To {
+				spans = append(spans, keyset.Span{From: max(span.From, w.lasts.From), To: span.To})
+			}
+		}
+	}
+	return keyset.Merge(spans)
 }
 
 // startsIn lists the starts that its schedules have in a span, in no order.
@@ -191,11 +199,11 @@ func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) 
 
 // tooOld returns the times in which a clock takes a replaced set for expired, while a cache may still hand that on.
 // A set that has really expired is the signer's fault, and a cache with a dated start leaves nothing to luck.
-func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Span) {
-	if !r.mayFindCopiesExpired(c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
+func (r *Resolver) tooOld(w *World, b *population.Behaviour, c *clock) (spans []keyset.Span) {
+	if !r.mayFindCopiesExpired(w, c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
 		return nil
 	}
-	w, retry := r.World, max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
+	retry := max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
 	for _, m := range w.margins {
 		if m.seconds >= c.offset+c.wander {
 			break
@@ -212,8 +220,8 @@ func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Spa
 }
 
 // mayFindCopiesExpired reports whether a clock that is so far ahead can take any cache's copy for expired.
-func (r *Resolver) mayFindCopiesExpired(ahead int64) bool {
-	return len(r.Upstreams) > 0 && ahead > max(r.World.margins[0].seconds, 0)
+func (r *Resolver) mayFindCopiesExpired(w *World, ahead int64) bool {
+	return len(r.Upstreams) > 0 && ahead > max(w.margins[0].seconds, 0)
 }
 
 // lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL. It counts
@@ -253,7 +261,7 @@ func (w *World) oldestHeld(now int64) int {
 // soonest returns how long after its signing a set can first reach a behaviour.
 func (w *World) soonest(b *population.Behaviour) int64 {
 	if b.Site != population.None && len(b.Upstreams) == 0 {
-		return w.Sites[b.Site].Propagation
+		return w.Sites[w.pinOf(b)].Soonest
 	}
 	return w.fastest
 }

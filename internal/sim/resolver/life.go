@@ -30,8 +30,8 @@ type life struct {
 	on, crashed, born bool
 	// setBack is set if a mend has set its clock back since it last read its anchors.
 	setBack bool
-	// mends counts those carried out.
-	mends uint8
+	// mends counts those carried out, and layout is the place of its World among those of the plan.
+	mends, layout uint8
 }
 
 // An Agenda is how far a resolver has come through its single restarts, its outages and its installs.
@@ -63,7 +63,7 @@ func (r *Resolver) scheduleLife(now int64) {
 		r.surveyRoot(now)
 	}
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
-	byRoot, next := min(l.zoneChange, r.TimeoutsChange(now)), min(r.nextMend(), r.freshStateAt)
+	byRoot, next := min(l.zoneChange, r.TimeoutsChange(now)), min(r.nextMend(), r.nextLayout(), r.freshStateAt)
 	r.due.undated = min(byRoot, next)
 	next = min(next, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt)
 	next = min(next, r.evidence.unsure.race.follow(now))
@@ -104,6 +104,7 @@ func (r *Resolver) setLife(unscheduled int64) {
 
 // live handles whatever scheduleLife or Notice has made due.
 func (r *Resolver) live(now int64) {
+	r.followLayout(now)
 	if now >= r.life.zoneChange {
 		r.surveyRoot(now)
 	}

@@ -17,10 +17,23 @@ import (
 type Relays struct {
 	// known is set if they may through caches that are not opaque, and have at most one of their own.
 	known bool
-	// sites has a bit for each that they may reach through any other.
+	// sites has a bit for each that they may reach through any other, and roams is set if they may reach any that has a
+	// share.
 	sites uint64
+	roams bool
 	// maxReply is the least that any of those caches may let through over UDP.
 	maxReply int32
+}
+
+func (r *Relays) sitesIn(w *World) uint64 {
+	sites := r.sites & (1<<w.Arrived(w.lasts.From+1) - 1)
+	if sites != r.sites {
+		sites |= 1 << w.Mirrored()
+	}
+	if r.roams {
+		sites |= w.openSites
+	}
+	return sites
 }
 
 // RelaysOf follows a behaviour's caches up to the root, through each of their candidates.
@@ -65,7 +78,7 @@ func (w *World) RelaysOf(caches []int, cacheAt func(int) (*population.Resolver, 
 			case relay.Site != population.None:
 				found.sites |= 1 << relay.Site
 			default:
-				found.sites |= w.openSites
+				found.roams = true
 			}
 		}
 	}
@@ -80,7 +93,7 @@ func (w *World) WayToRoot(
 		return relays, true, nil
 	}
 	relays, err = w.RelaysOf(b.Upstreams, cacheAt)
-	return relays, b.ForwardFirst || relays.known || lottery.Most && relays.sites != 0, err
+	return relays, b.ForwardFirst || relays.known || lottery.Most && (relays.sites != 0 || relays.roams), err
 }
 
 // routesBeside yields the other routes that its queries may as well take. Nobody knows which cache it asks.
@@ -126,10 +139,10 @@ func (r *Resolver) floodInDoubt(known load.Rate) (d load.Doubt) {
 			add(route, 1<<route.Home, known)
 		}
 	}
-	if r.relays.sites != 0 {
+	if r.relays.sites != 0 || r.relays.roams {
 		route := r.route
 		route.Buffer = min(route.Buffer, r.relays.maxReply)
-		add(route, r.relays.sites, min(mostInDoubt(b)+load.Rate(Fetches)*inStep, load.MostQueries))
+		add(route, r.relays.sitesIn(r.World), min(mostInDoubt(b)+load.Rate(Fetches)*inStep, load.MostQueries))
 	}
 	return d
 }

@@ -238,6 +238,9 @@ func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
 		r.awaitEvidence(now)
 	}
 	r.assumeUndated(s, everywhere)
+	if r.life.layout > 0 {
+		r.inhabit(r.Layout(r.World).lasts.From)
+	}
 	r.unpackTimes(&u.diary)
 	r.unpackDates(&u.diary, s)
 	r.Advance(&r.schedules, now)

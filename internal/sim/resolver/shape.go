@@ -168,7 +168,7 @@ type Mark struct {
 }
 
 // Mark returns the resolver's.
-func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.clock.origin} }
+func (r *Resolver) Mark() Mark { return Mark{r.life.mends + r.life.layout, r.clock.origin} }
 
 // Running returns the shapes to which this one can come as one of its keys' timers runs out.
 func (s *Shape) Running() (later []Shape) {

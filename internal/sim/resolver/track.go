@@ -97,6 +97,7 @@ func NewTrack(a Automaton, now, end *int64) *Track {
 
 // Lay readies the track for a Runner that has told its log of nothing yet. The log may be nil.
 func (t *Track) Lay(w *World, shares *load.Shares, log *load.Log, u *Runner) {
+	w = w.during(u.Next())
 	if t.world != w || t.shares != shares || t.punctual != u.punctual {
 		t.world, t.shares = w, shares
 		t.punctual, t.agreed = u.punctual, keyset.Span{}

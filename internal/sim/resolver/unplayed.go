@@ -64,7 +64,9 @@ func (u *unplayed) follow(
 	if tracksKeys(b) {
 		u.learners = append(u.learners, b)
 	}
-	sites = w.sitesAskedBy(b)
+	for _, w := range w.layouts {
+		sites |= w.sitesAskedBy(b)
+	}
 	for _, index := range b.Upstreams {
 		if seen[index] {
 			continue

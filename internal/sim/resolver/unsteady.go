@@ -12,7 +12,7 @@ import (
 func (w *World) IsUnsteadyBefore(moment int64) bool {
 	begun := func(spans []keyset.Span) bool { return len(spans) > 0 && spans[0].From < moment }
 	troubled := func(site keyset.Site) bool { return begun(site.Outages[keyset.TCP]) || begun(site.Frozen) }
-	if begun(w.ailing) || slices.ContainsFunc(w.Sites, troubled) {
+	if w.lasts.To < moment || begun(w.ailing) || slices.ContainsFunc(w.Sites, troubled) {
 		return true
 	}
 	met := keyset.Always // By then everybody has the last change.

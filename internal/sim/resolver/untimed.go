@@ -220,9 +220,19 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 // expectHazards lists the doubts of the behaviour that comes next.
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
-	if keeperOf == nil || len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
-		return nil
+	for _, w := range w.layouts {
+		if keeperOf == nil || len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
+			continue
+		}
+		if err := c.expectHazardsIn(w, b, cacheAt, keeperOf); err != nil {
+			return err
+		}
 	}
+	slices.SortFunc(c.untimed, func(a, b untimedDoubt) int { return cmp.Compare(b.From, a.From) })
+	return nil
+}
+
+func (c *Account) expectHazardsIn(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	var room [8]fetcher
 	chain, err := w.appendFetchers(room[:0], fetcher{Behaviour: b}, cacheAt)
 	if err != nil {
@@ -236,12 +246,12 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 		for stage, span := range f.stages {
 			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
 			untimed := keyset.Span{From: max(span.From, min(f.untimedFrom(stage, plain), f.retimedFrom)), To: span.To}
+			untimed = keyset.Span{From: max(untimed.From, w.lasts.From), To: min(untimed.To, w.lasts.To)}
 			if untimed.From < untimed.To && err == nil {
 				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
 		}
 	}
-	slices.SortFunc(c.untimed, func(a, b untimedDoubt) int { return cmp.Compare(b.From, a.From) })
 	return err
 }
 

@@ -14,6 +14,9 @@ import (
 type World struct {
 	*keyset.Timeline
 	Planned *keyset.Timeline
+	// layouts has the World of each, and lasts is the time of this one.
+	layouts []*World
+	lasts   keyset.Span
 	// Served holds what each site serves, and signer the newest set at each time.
 	Served []Served
 	signer Served
@@ -99,12 +102,11 @@ const NoSet = -1
 
 const blockBits = 16
 
-// NewWorld indexes the timeline of a population.Roster.
-func NewWorld(t *keyset.Timeline) *World {
+func indexWorld(t *keyset.Timeline) *World {
 	w := &World{Timeline: t, Planned: t, unloaded: load.Alone(t), fastest: keyset.Never}
 	w.validity = t.Sets[0].Expiration - t.Sets[0].Inception
 	for i, site := range t.Sites {
-		w.fastest, w.slowest = min(w.fastest, site.Propagation), max(w.slowest, site.Propagation)
+		w.fastest, w.slowest = min(w.fastest, site.Soonest), max(w.slowest, site.Propagation)
 		w.Served = append(w.Served, indexServed(t, func(at int64) (int, int64) { return t.Served(i, at) }))
 	}
 	w.signer = indexServed(t, func(at int64) (int, int64) {

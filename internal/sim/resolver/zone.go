@@ -34,7 +34,7 @@ func (w *World) findRifts() {
 		for _, frozen := range site.Frozen {
 			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
 			w.firstFreeze, w.everFrozen = min(w.firstFreeze, frozen.From), w.everFrozen|1<<i
-			copied := frozen.From - 1 - site.Propagation
+			copied := site.Newest(frozen.From - 1)
 			sets := w.Sets[w.SetAt(copied):]
 			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
 			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
@@ -90,7 +90,7 @@ func (w *World) sitesAskedBy(b *population.Behaviour) uint64 {
 	case b.Site == population.None:
 		return w.openSites
 	}
-	return 1 << b.Site
+	return 1 << w.pinOf(b)
 }
 
 // delays returns the least and the greatest propagation delay of its sites.
@@ -102,7 +102,7 @@ func (r *Resolver) delays() (fastest, slowest int64) {
 	fastest = keyset.Never
 	for i := range w.Sites {
 		if sites>>i&1 == 1 {
-			fastest, slowest = min(fastest, w.Sites[i].Propagation), max(slowest, w.Sites[i].Propagation)
+			fastest, slowest = min(fastest, w.Sites[i].Soonest), max(slowest, w.Sites[i].Propagation)
 		}
 	}
 	return fastest, slowest

@@ -56,11 +56,24 @@ func (s *search) capacities(p *plan.Plan, l lane) []*int64 {
 	return all
 }
 
+// settings returns a site as it is at capacityFrom, or on its arrival, and in each later layout.
+func (s *search) settings(p *plan.Plan, site int) (all []plan.Site) {
+	for _, layout := range p.Layouts() {
+		if layout.From <= s.capacityFrom() {
+			all = nil
+		}
+		all = append(all, layout.Sites[min(site, len(layout.Sites)):min(site+1, len(layout.Sites))]...)
+	}
+	return all
+}
+
 // lowest returns a lane's lowest capacity from then on, which is as high as can be if there is never a limit.
 func (s *search) lowest(p *plan.Plan, l lane) int64 {
 	lowest := int64(math.MaxInt64)
-	if site := p.Sites[l.site]; l.tcp && site.TCPConnections != nil {
-		lowest = *site.TCPConnections / site.TCPIdle
+	for _, site := range s.settings(p, l.site) {
+		if l.tcp && site.TCPConnections != nil {
+			lowest = min(lowest, *site.TCPConnections/site.TCPIdle)
+		}
 	}
 	for _, capacity := range s.capacities(p, l) {
 		if capacity != nil {
@@ -83,11 +96,12 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 				*capacity = &floor
 			}
 		}
-		if l.tcp && site.TCPConnections != nil && s.capacityFrom() == 0 {
+		isNew := s.capacityFrom() == 0 || site.Arrives() >= s.capacityFrom()
+		if l.tcp && site.TCPConnections != nil && isNew {
 			site.TCPConnections = new(max(*site.TCPConnections, floor*site.TCPIdle))
 		}
 		site.Changes = slices.Clone(site.Changes)
-		if now := s.capacities(p, l)[0]; s.capacityFrom() == 0 {
+		if now := s.capacities(p, l)[0]; isNew {
 			set(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
 		} else if changes(now) {
 			i, exists := slices.BinarySearchFunc(site.Changes, s.capacityFrom(),
@@ -109,7 +123,11 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 // loadOf returns a lane's load in each phase of a report.
 func loadOf(r report.Report, l lane) (loads []report.Load) {
 	for _, phase := range r.Phases {
-		loads = append(loads, pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP))
+		var site report.Site // One that has yet to arrive has none.
+		if l.site < len(phase.Sites) {
+			site = phase.Sites[l.site]
+		}
+		loads = append(loads, pick(l, site.UDP, site.TCP))
 	}
 	return loads
 }

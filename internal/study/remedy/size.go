@@ -145,13 +145,15 @@ func (z *sizer) settle(ctx context.Context) error {
 	return z.found(text)
 }
 
-// onConnections names each limit on connections that keeps a site from what it needs, and that no change can raise.
+// onConnections names each limit on connections that keeps a site from what it needs, and that no option raises.
 func (s *search) onConnections() (text string) {
-	for i, site := range s.plan.Sites {
+	for i := range s.plan.Sites {
+		all := s.settings(s.plan, i)
+		site := all[len(all)-1]
 		wanted := needed(s.base.own, lane{i, true}) * site.TCPIdle
-		if s.capacityFrom() > 0 && site.TCPConnections != nil && *site.TCPConnections < wanted {
+		if (s.capacityFrom() > 0 || len(all) > 1) && site.TCPConnections != nil && *site.TCPConnections < wanted {
 			text += fmt.Sprintf(" Site %s is still held to its %s tcp_connections, and needs about %s. "+
-				"A plan cannot change those once it has begun, so rehearse that under another name.",
+				"Raise those in its changes.",
 				site.Name, display.Count(*site.TCPConnections), display.Count(wanted))
 		}
 	}

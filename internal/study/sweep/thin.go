@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -66,13 +67,18 @@ func ThinnedSites(p *plan.Plan, oneIn int64) *plan.Plan {
 	for i := range q.Sites {
 		site := &q.Sites[i]
 		thin(&site.UDPPerSecond, &site.TCPPerSecond)
-		thin(&site.TCPConnections)
-		if site.TCPConnections != nil {
-			site.TCPConnections = new(max(*site.TCPConnections, site.TCPIdle))
-		}
+		connections, idle := []**int64{&site.TCPConnections}, cmp.Or(site.TCPIdle, plan.DefaultTCPIdle)
 		site.Changes = slices.Clone(site.Changes)
 		for j := range site.Changes {
-			thin(&site.Changes[j].UDPPerSecond, &site.Changes[j].TCPPerSecond)
+			c := &site.Changes[j]
+			thin(&c.UDPPerSecond, &c.TCPPerSecond)
+			connections, idle = append(connections, &c.TCPConnections), max(idle, c.TCPIdle)
+		}
+		thin(connections...)
+		for _, most := range connections {
+			if *most != nil {
+				*most = new(max(**most, idle))
+			}
 		}
 	}
 	return &q

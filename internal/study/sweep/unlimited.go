@@ -17,6 +17,13 @@ func Unlimited(p *plan.Plan) *plan.Plan {
 		site.UDPPerSecond, site.TCPPerSecond = nil, nil
 		site.TCPConnections, site.TCPIdle = nil, 0
 		site.Changes = nil
+		for _, c := range p.Sites[i].Changes {
+			c.UDPPerSecond, c.TCPPerSecond = nil, nil
+			c.TCPConnections, c.TCPIdle = nil, 0
+			if c != (plan.Change{At: c.At}) {
+				site.Changes = append(site.Changes, c)
+			}
+		}
 	}
 	return &q
 }

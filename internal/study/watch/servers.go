@@ -42,7 +42,8 @@ func (r *record) askAll(ctx context.Context, servers []Server, now time.Time) ([
 		if err != nil {
 			return nil, err
 		}
-		sites[i] = r.plan.Sites[site]
+		present := r.plan.SitesAt(r.second(now))
+		sites[i] = append(present, r.plan.Sites[len(present):]...)[site]
 	}
 	const mostAtOnce, transports = 256, int(keyset.Transports)
 	answers := make([]Answer, len(servers)*transports)

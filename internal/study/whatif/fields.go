@@ -107,7 +107,7 @@ func (d *Draft) addZone() {
 func (d *Draft) addCapacity(site int, transport string) {
 	of := func(udp, tcp **int64) **int64 { return map[string]**int64{"udp": udp, "tcp": tcp}[transport] }
 	s, times := d.base.Sites[site], []int64{plan.Always}
-	if d.past > 0 {
+	if d.past > 0 && s.Arrives() < d.base.Steps[d.past-1].At {
 		times[0] = d.base.Steps[d.past-1].At
 	}
 	values := []*int64{*of(&s.UDPPerSecond, &s.TCPPerSecond)}

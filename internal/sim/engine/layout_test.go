@@ -1,0 +1,91 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+var (
+	layoutCases = flag.Uint64("layout-cases", 11, "random inputs whose sites arrive or change")
+	layoutFrom  = flag.Uint64("layout-from", 0, "the first of them")
+)
+
+func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
+	testsize.Long(t)
+	for seed := *layoutFrom; seed < *layoutFrom+*layoutCases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := generators[seed%uint64(len(generators))](seed)
+			if seed%3 == 0 {
+				c = c.Reshaped(seed)
+			}
+			p, pop := c.Load(t)
+			before := outcome{pop: pop, seed: seed, budget: []int64{0, 1, engine.PlayAll - 1, engine.PlayAll}[seed%4]}
+			before = before.under(t, p)
+			for i := max(len(p.Steps)-1-int(seed%3), 0); i < len(p.Steps); i += 2 {
+				amended := populationtest.Reshape(p, max(p.Steps[i].At, 1), seed+uint64(i)<<32)
+				text, _ := amended.YAML()
+				t.Logf("%s\n-- amended at step %d --\n%s", c, i, text)
+				if kept := before.compareWith(t, amended, "the sites change"); kept <= i {
+					t.Errorf("only %d phases keep their keys, of %d", kept, i+1)
+				}
+			}
+		})
+	}
+}
+
+func rehearseWithSites(t *testing.T, sites, groups string) []report.Phase {
+	t.Helper()
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2027-01-01
+end: 40d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+steps: [{id: one, at: 10d}, {id: two, at: 20d}, {id: three, at: 30d}]
+sites: `+sites)))
+	return outcomeOf(t, p, must.Have(population.Parse("population.yaml", []byte("groups: "+groups))), 1).phases
+}
+
+func TestASiteThatArrivesTakesItsShareOfTheLoad(t *testing.T) {
+	phases := rehearseWithSites(t, "[{name: a}, {name: b, from: 20d, share: 75%}]", "[{name: g, count: 2000}]")
+	if len(phases[1].Sites) != 1 || len(phases[2].Sites) != 2 {
+		t.Fatalf("the phases have %d and %d sites", len(phases[1].Sites), len(phases[2].Sites))
+	}
+	whole := phases[1].Sites[0].UDP.Daily[5]
+	a, b := phases[2].Sites[0].UDP.Daily[5], phases[2].Sites[1].UDP.Daily[5]
+	if a+b != whole || b < whole*72/100 || b > whole*78/100 {
+		t.Errorf("%d queries a day become %d and %d", whole, a, b)
+	}
+}
+
+func TestEachChangeOfASiteHoldsFromItsDate(t *testing.T) {
+	const burst = "[{name: g, count: 500, software: unbound, edns: 512, restarts: [{every: 10d, offset: 5d}]}]"
+	for _, c := range []struct{ sites, groups, fails string }{
+		{"[{name: a, changes: [{at: 11d, max_reply: 512}, {at: 25d, max_reply: 1232}]}]",
+			"[{name: g, count: 9, tcp: false}]", "0110"},
+		{"[{name: a, changes: [{at: 20d, propagation: 12d}]}]", "[{name: g, count: 9}]", "0001"},
+		{"[{name: a, tcp_connections: 30, changes: [{at: 20d, tcp_connections: 90000}]}]", burst, "1100"},
+		{"[{name: a, changes: [{at: 20d, tcp_connections: 30}]}]", burst, "0011"},
+		{"[{name: a, tcp_per_second: 1}, {name: b, from: 20d, share: 100%}]", burst, "1100"},
+		{"[{name: a, outages: [{from: 5d, for: 99d}]}, {name: b, from: 15d}]", "[{name: g, count: 9}]", "1100"},
+		{"[{name: a, outages: [{from: 5d, for: 99d}]}, {name: b, from: 15d}]", "[{name: g, count: 9, site: b}]", "1100"},
+	} {
+		var fails string
+		for _, phase := range rehearseWithSites(t, c.sites, c.groups) {
+			fails += fmt.Sprint(min(phase.Fails, 1))
+		}
+		if fails != c.fails {
+			t.Errorf("with %s and %s, the failing phases are %s, want %s", c.sites, c.groups, fails, c.fails)
+		}
+	}
+}
