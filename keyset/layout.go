@@ -53,7 +53,8 @@ func layouts(p *plan.Plan) (all []Layout) {
 			if k > 0 {
 				all[k-1].To = layout.From
 				last := &all[k-1].Sites[i]
-				site.Soonest, site.Propagation = min(site.Soonest, last.Soonest), max(site.Propagation, last.Propagation)
+				site.Soonest = min(site.Soonest, last.Soonest)
+				site.Propagation = max(site.Propagation, last.Propagation)
 			}
 			if own := &lasting[i]; k == 0 || own.delays[len(own.delays)-1].seconds != given.Propagation {
 				own.delays = append(own.delays, delay{layout.From, given.Propagation})
@@ -89,7 +90,7 @@ func (s *Site) mirror(other *Site) {
 // A delay is a site's propagation, for what is signed from a moment on.
 type delay struct{ from, seconds int64 }
 
-// Reaches returns when a zone that is at least as new as a moment at the signer gets to the site, unless that is frozen.
+// Reaches returns when a zone at least as new as a moment at the signer gets to the site, unless that is frozen.
 func (s *Site) Reaches(signed int64) int64 {
 	first, until := Never, Never
 	for _, d := range slices.Backward(s.delays) {

@@ -25,7 +25,7 @@ func (c Change) reshapes() bool {
 }
 
 // Arrives returns when the site goes into service, or Always.
-func (s Site) Arrives() int64 { return *cmp.Or(s.From, new(int64(Always))) }
+func (s Site) Arrives() int64 { return *cmp.Or(s.From, new(Always)) }
 
 // Layouts lists them in order. The first is from Always.
 func (p *Plan) Layouts() []Layout {
@@ -93,7 +93,7 @@ func (s *Site) apply(c Change) {
 
 // reshare gives some sites a share, and has the others divide the rest in the proportion that they had.
 func reshare(sites []Site, given []*int64) (ok bool) {
-	rest, had := int64(input.Whole), int64(0)
+	rest, had := input.Whole, int64(0)
 	for i, share := range given {
 		if share != nil {
 			rest -= *share

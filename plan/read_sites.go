@@ -49,7 +49,8 @@ func (r *reader) sites(fields input.Fields) {
 // settings names what a site has, and a change can give it.
 func settings() []string {
 	return []string{
-		"share", "udp_per_second", "tcp_per_second", "tcp_connections", "tcp_idle", "propagation", "max_reply", "cookies",
+		"share", "udp_per_second", "tcp_per_second", "tcp_connections", "tcp_idle",
+		"propagation", "max_reply", "cookies",
 	}
 }
 
@@ -152,7 +153,8 @@ func connections(site input.Fields, was Site) (most *int64, idle int64) {
 		if !blamed.Present() {
 			blamed = site.Get("tcp_idle")
 		}
-		blamed.Failf("%d connections that stay for %s answer under one query a second", *most, input.FormatDuration(idle)).
+		blamed.Failf("%d connections that stay for %s answer under one query a second",
+			*most, input.FormatDuration(idle)).
 			WithFix("give at least %d, a shorter tcp_idle, or tcp_per_second: 0 in their place", idle)
 	}
 	return most, idle

@@ -22,7 +22,9 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 	if present(request.Retract) {
 		w.intent = append(w.intent, "retract", request.Retract)
 	}
-	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) { return l.amendWith(ctx, request, l.save) })
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
+		return l.amendWith(ctx, request, l.save)
+	})
 }
 
 func (l *Local) amendWith(ctx context.Context, request AmendRequest, decide decider) (journal.Run, error) {

@@ -21,8 +21,8 @@ type Preview struct {
 	population.Edits
 	// Decisions has the phases whose worst decision on any seed would be another.
 	Decisions []Redecision `json:"decisions"`
-	// Irreversible is a real rollover's next such step. The Objections are those that it would meet, if it and the steps
-	// before it keep their planned dates.
+	// Irreversible is a real rollover's next such step. The Objections are those that it would meet, if it and the
+	// steps before it keep their planned dates.
 	Irreversible string            `json:"next_irreversible,omitempty"`
 	NeedsReason  bool              `json:"needs_reason"`
 	Objections   report.Objections `json:"objections,omitempty"`

@@ -29,8 +29,8 @@ func Documents(before, after []byte) ([]Value, error) {
 	if err := cmp.Or(yaml.Unmarshal(before, &was), yaml.Unmarshal(after, &is)); err != nil {
 		return nil, fmt.Errorf("comparing documents: %w", err)
 	}
-	root := func(document yaml.Node) *yaml.Node { return append(document.Content, &yaml.Node{Kind: yaml.MappingNode})[0] }
-	return between("", root(was), root(is)), nil
+	empty := &yaml.Node{Kind: yaml.MappingNode} // It stands for a document without content.
+	return between("", append(was.Content, empty)[0], append(is.Content, empty)[0]), nil
 }
 
 func between(path string, was, is *yaml.Node) (values []Value) {

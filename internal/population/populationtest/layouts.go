@@ -79,7 +79,8 @@ func (g *generator) arrival(name string, at, rate int64) plan.Site {
 	c := g.siteSettings(at, rate)
 	site := plan.Site{
 		Name: name, From: &at, Share: pick[int64](g, 0, input.Whole/5, input.Whole/3, input.Whole/2, input.Whole),
-		UDPPerSecond: c.UDPPerSecond, TCPPerSecond: c.TCPPerSecond, TCPConnections: c.TCPConnections, TCPIdle: c.TCPIdle,
+		UDPPerSecond: c.UDPPerSecond, TCPPerSecond: c.TCPPerSecond,
+		TCPConnections: c.TCPConnections, TCPIdle: c.TCPIdle,
 		MaxReply: c.MaxReply, NoCookies: g.chance(30), Propagation: pick(g, 0, 0, 1, minute, g.ttl/2, 3*hour, 2*day),
 	}
 	trouble := plan.Period{From: at + pick(g, 0, g.Int64N(g.end)), For: pick(g, 5, g.ttl, g.end/8+1)}
