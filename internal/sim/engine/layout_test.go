@@ -21,7 +21,11 @@ var (
 
 func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
 	testsize.Long(t)
-	for seed := *layoutFrom; seed < *layoutFrom+*layoutCases; seed++ {
+	seeds := []uint64{1007, 1042, 1087, 1115, 1295} // These have failed.
+	for i := range *layoutCases {
+		seeds = append(seeds, *layoutFrom+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := generators[seed%uint64(len(generators))](seed)

@@ -65,7 +65,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 	root, part := p.Scene.Root, p.part(cue)
 	until = keyset.Never
 	var done uint64
-	for homes := p.class.Homes(p.r.World); homes != 0; homes &^= done {
+	for homes := p.class.Homes(p.node.shape.Layout(root.World)); homes != 0; homes &^= done {
 		part.Home = bits.TrailingZeros64(homes)
 		consulted, alike := p.understudy().Play(part, now)
 		p.rehearsed++
@@ -94,7 +94,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 // part returns that of an event at the resolver's node.
 func (p *Player) part(cue resolver.Cue) *resolver.Part {
 	return &resolver.Part{
-		World: p.r.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
+		World: p.Scene.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
 		Then: p.course.then,
 	}
 }

@@ -78,7 +78,7 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 	s := &Schedule{Timeline: t, silent: make([][keyset.Transports][]keyset.Span, len(t.Sites))}
 	for from := keyset.Always; from < keyset.Never; {
 		g := regimeFrom(t, from, refuses)
-		if last := len(s.regimes) - 1; last >= 0 && slices.Equal(s.regimes[last].Sites, g.Sites) {
+		if last := len(s.regimes) - 1; from != t.LayoutAt(from).From && slices.Equal(s.regimes[last].Sites, g.Sites) {
 			s.regimes[last].To = g.To
 		} else {
 			s.regimes = append(s.regimes, g)

@@ -20,11 +20,15 @@ type DenialPath struct {
 	// Buffer is the size beyond which a reply takes to TCP. Cookies is set if the queries carry one.
 	Buffer  int
 	Cookies bool
+	// Layout is the time of the only one in which it holds. Cutting the span to that would merge some paths, and so
+	// change what an earlier phase counts.
+	Layout keyset.Span
 }
 
 // Joins reports whether the path may lead into a crowd. It leaves a home that is out of service.
 func (p DenialPath) Joins(s *load.Schedule, c load.Crowd) bool {
-	if p.From >= c.To || p.To <= c.From || !p.needsTCP(&s.LayoutAt(c.From).Sites[c.Site], c.Bytes) {
+	if p.From >= c.To || p.To <= c.From || !p.Layout.Contains(c.From) ||
+		!p.needsTCP(&s.LayoutAt(c.From).Sites[c.Site], c.Bytes) {
 		return false
 	}
 	sites := s.RegimeAt(c.From).Sites
@@ -70,7 +74,8 @@ func (p DenialPath) needsTCP(site *keyset.Site, bytes int) bool {
 func (w *World) AppendDenialPaths(paths []DenialPath, r *population.Resolver, cacheAt CacheAt) ([]DenialPath, error) {
 	f := pathFinder{cacheAt: cacheAt, paths: paths}
 	for _, f.World = range w.layouts {
-		f.addResolver(r, f.lasts, keyset.MaxReplyBytes)
+		clear(f.asked)
+		f.addResolver(r, keyset.Span{From: keyset.Always, To: keyset.Never}, keyset.MaxReplyBytes)
 	}
 	return f.paths, f.err
 }
@@ -94,7 +99,7 @@ func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, clien
 	const usualBuffer = 1232
 	home := f.HomeOf(r.Key)
 	if len(r.Behaviours) == 0 {
-		f.add(DenialPath{Span: span, Home: home, Buffer: min(client, usualBuffer), Cookies: true})
+		f.add(DenialPath{Span: span, Home: home, Buffer: min(client, usualBuffer), Cookies: true, Layout: f.lasts})
 	}
 	for k := range r.Behaviours {
 		b, rest := &r.Behaviours[k], span
@@ -108,7 +113,7 @@ func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, clien
 }
 
 func (f *pathFinder) addBehaviour(b *population.Behaviour, home int, span keyset.Span, client int) {
-	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0}
+	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0, f.lasts}
 	if p.Pinned {
 		p.Home = f.pinOf(b)
 	}

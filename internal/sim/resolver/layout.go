@@ -69,3 +69,6 @@ func (r *Resolver) inhabit(now int64) {
 
 // Layout returns the resolver's World among those of a first one.
 func (r *Resolver) Layout(first *World) *World { return first.layouts[r.life.layout] }
+
+// Layout returns that of the resolvers which have the shape.
+func (s *Shape) Layout(first *World) *World { return first.layouts[s.state.life.layout] }

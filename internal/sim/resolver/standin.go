@@ -104,7 +104,7 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	s.hurried = c.hurried
 	c.describe(&s.behaviour, part.Home)
 	*r = Resolver{profile: c.profile, prospects: c.prospects, standIn: s}
-	r.World, r.Upstreams = part.World, part.Upstreams
+	r.World, r.Upstreams = part.Shape.Layout(part.World), part.Upstreams
 	r.Leaf = true
 	r.behave(&s.behaviour)
 	r.route.Pinned, r.started = c.pinned, keyset.Always
