@@ -21,7 +21,7 @@ Only the last was built.
 - A stand-in took its World from the Player's resolver, which is a stale one while a runner asks for an edge. One input then had `response-too-large` twelve hours before `max_reply` fell. It now takes the World of its shape. 395 inputs had equalled the plain scheduler with this fault in place.
 - A coasting resolver used what another had found about its errand in an earlier layout, and missed a drop (1 in 300).
 
-**The checks, after those fixes.** 400 fresh inputs of eleven kinds keep their earlier keys, reports and shares. 131 fresh inputs equal the plain scheduler. Before the last two fixes, so did 399 of 400 (262 or more with drops; the other was too slow for the plain scheduler), and 2,500 equalled single steps.
+**The checks, after those fixes.** Of 950 fresh inputs of eleven kinds, none has one key with two results, and 949 keep their earlier keys. In the other (3389), the change is the run's first date and falls on the phase's end, which a phase's key covers, as it does for a new rate. 131 fresh inputs equal the plain scheduler, and so do 7 of 8 with over 20,000 resolvers; the eighth was stopped after 80 s. Before the last two fixes, so did 399 of 400 (262 or more with drops; the other was too slow for the plain scheduler), and 2,500 equalled single steps.
 
 **Cost.** With a site that arrives in mid-plan, on eight shared cores and one run each, the earlier phases' reports were the same byte for byte:
 
