@@ -21,6 +21,30 @@ func TestNoFailureIsSureThatRestsOnWhatTheRootTakesBack(t *testing.T) { cutShort
 
 func TestNoFailureIsSureThatOtherTimersWouldMoveOutOfItsPhase(t *testing.T) { cutShort(t, storm.Moved) }
 
+func TestNoFailureIsSureThatAChangeOfASiteMayEnd(t *testing.T) {
+	testsize.Long(t)
+	kinds := []func(uint64) populationtest.Case{randomCase, storm.TakenBack, storm.Moved}
+	cutShort(t, func(seed uint64) populationtest.Case { return kinds[seed%3](seed).Reshaped(seed) })
+}
+
+// With other timers, each would have fetched again as soon as the limit was raised.
+func TestADropCanMoveARetryToWhenASiteChanges(t *testing.T) {
+	c := populationtest.Case{Plan: `
+start: 2030-01-01
+end: 5d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, udp_per_second: 1, changes: [{at: 3d, max_reply: 512}, {at: 4d, max_reply: 1232}]}]
+steps: [{id: lower, at: 3d}, {id: raise, at: 4d5m}]`, Groups: `
+groups:
+  - {name: noisy, count: 20, users: 15000, software: dnsmasq, anchors: [other], offline: [{at: 2d, for: 100d}]}
+  - {name: narrow, count: 40, tcp: false}`}
+	if len(compareWithCut(t, playAll(t, jobOf(t, c, 1)), 1)) == 0 {
+		t.Error("the play was not cut short")
+	}
+}
+
 // cutShort compares whole plays with those that have a budget at random.
 func cutShort(t *testing.T, draw func(seed uint64) populationtest.Case) {
 	t.Helper()

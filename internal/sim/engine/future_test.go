@@ -221,21 +221,20 @@ func (o outcome) compareWithFuture(t *testing.T, future string, at int64) (compa
 	return true
 }
 
-// compareWith returns how many phases keep their keys under another plan.
-func (o outcome) compareWith(t *testing.T, amended *plan.Plan, what string) (kept int) {
+// compareWith returns the outcome under another plan.
+func (o outcome) compareWith(t *testing.T, amended *plan.Plan, what string) outcome {
 	t.Helper()
 	fresh := o.under(t, amended)
 	for phase := range min(len(o.phases), len(fresh.phases)) {
 		if o.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
 			continue
 		}
-		kept++
 		diff := cmp.Diff(o.phases[phase], fresh.phases[phase])
 		if diff != "" || !slices.Equal(o.shares[phase], fresh.shares[phase]) {
 			t.Errorf("if %s, phase %d has one key and two results:\n%s", what, phase, diff)
 		}
 	}
-	return kept
+	return fresh
 }
 
 // How the load of a phase is settled may depend on whether the phases before it can be a go.

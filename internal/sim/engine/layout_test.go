@@ -21,7 +21,7 @@ var (
 
 func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
 	testsize.Long(t)
-	seeds := []uint64{1007, 1042, 1087, 1115, 1295} // These have failed.
+	seeds := []uint64{1007, 1042, 1087, 1115, 1295, 3389} // These have failed.
 	for i := range *layoutCases {
 		seeds = append(seeds, *layoutFrom+i)
 	}
@@ -39,20 +39,28 @@ func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
 				amended := populationtest.Reshape(p, max(p.Steps[i].At, 1), seed+uint64(i)<<32)
 				text, _ := amended.YAML()
 				t.Logf("%s\n-- amended at step %d --\n%s", c, i, text)
-				if kept := before.compareWith(t, amended, "the sites change"); kept <= i {
-					t.Errorf("only %d phases keep their keys, of %d", kept, i+1)
+				after := before.compareWith(t, amended, "the sites change")
+				for phase, was := range before.phases[:i+1] {
+					if after.phases[phase].Digest != was.Digest {
+						t.Errorf("%s has other records", was.Step)
+					}
+					// As after any first date, resolvers begin again in the phase's last second, and send nothing.
+					endsAtFirstDate := after.job.Timeline().Phases[phase].To == after.job.Roster().Timeline().FirstDate
+					if !endsAtFirstDate && after.job.PhaseKey(phase) != before.job.PhaseKey(phase) {
+						t.Errorf("%s has another key", was.Step)
+					}
 				}
 			}
 		})
 	}
 }
 
-func rehearseWithSites(t *testing.T, sites, groups string) []report.Phase {
+func rehearseWithSites(t *testing.T, zsk, sites, groups string) []report.Phase {
 	t.Helper()
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2027-01-01
 end: 40d
-zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256`+zsk+`}}
 keys: {K1: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 steps: [{id: one, at: 10d}, {id: two, at: 20d}, {id: three, at: 30d}]
@@ -61,7 +69,7 @@ sites: `+sites)))
 }
 
 func TestASiteThatArrivesTakesItsShareOfTheLoad(t *testing.T) {
-	phases := rehearseWithSites(t, "[{name: a}, {name: b, from: 20d, share: 75%}]", "[{name: g, count: 2000}]")
+	phases := rehearseWithSites(t, "", "[{name: a}, {name: b, from: 20d, share: 75%}]", "[{name: g, count: 2000}]")
 	if len(phases[1].Sites) != 1 || len(phases[2].Sites) != 2 {
 		t.Fatalf("the phases have %d and %d sites", len(phases[1].Sites), len(phases[2].Sites))
 	}
@@ -85,11 +93,40 @@ func TestEachChangeOfASiteHoldsFromItsDate(t *testing.T) {
 		{"[{name: a, outages: [{from: 5d, for: 99d}]}, {name: b, from: 15d}]", "[{name: g, count: 9, site: b}]", "1100"},
 	} {
 		var fails string
-		for _, phase := range rehearseWithSites(t, c.sites, c.groups) {
+		for _, phase := range rehearseWithSites(t, "", c.sites, c.groups) {
 			fails += fmt.Sprint(min(phase.Fails, 1))
 		}
 		if fails != c.fails {
 			t.Errorf("with %s and %s, the failing phases are %s, want %s", c.sites, c.groups, fails, c.fails)
+		}
+	}
+}
+
+const oneRoll = ", rolls: [15d], overlap: 2d"
+
+// The frozen site misses a roll of the ZSK, and its data stays in caches for an hour.
+func TestWhatARetiredSiteServedLingers(t *testing.T) {
+	for site, inDoubt := range map[string]bool{
+		"frozen: [{from: 11d, for: 9d}]":                                    true,
+		"frozen: [{from: 11d, for: 99d}], changes: [{at: 20d, share: 0%}]":  true,
+		"frozen: [{from: 1d, for: 1d}], changes: [{at: 20d, share: 0%}]":    false,
+		"outages: [{from: 11d, for: 99d}], changes: [{at: 20d, share: 0%}]": false,
+	} {
+		phases := rehearseWithSites(t, oneRoll, "[{name: a}, {name: b, "+site+"}]", "[{name: g, count: 9, software: unbound}]")
+		if (phases[2].Validates == 0) != inDoubt || phases[3].Validates != 9 {
+			t.Errorf("with %s, %d validate, and then %d", site, phases[2].Validates, phases[3].Validates)
+		}
+	}
+}
+
+// A real cache of this kind may fetch in any minute of the hour.
+func TestAPlainCacheMayMeetABriefLimitOnReplies(t *testing.T) {
+	const groups = `[{name: isp, count: 1, users: 0, validation: 'off', tcp: false, restarts: [{at: 1d}]},
+  {name: box, count: 9, upstream: isp}]`
+	for change, want := range map[string]int64{"max_reply: 1100": 0, "max_reply: 1200": 9, "propagation: 1m": 9} {
+		sites := "[{name: a, changes: [{at: 14d10m, " + change + "}, {at: 14d20m, max_reply: 1232}]}]"
+		if got := rehearseWithSites(t, oneRoll, sites, groups)[1]; got.Validates != want {
+			t.Errorf("with %s, %d validate, want %d", change, got.Validates, want)
 		}
 	}
 }

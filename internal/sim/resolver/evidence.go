@@ -424,9 +424,11 @@ func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
 	if len(r.Upstreams) > 0 || r.mayMissReplies(from, to) {
 		return false
 	}
-	w, sites := r.World, uint64(1)<<r.route.Home
-	if !r.route.Pinned {
-		sites |= w.openSites
+	w, sites := r.World, uint64(0)
+	for _, then := range w.layouts {
+		if then.lasts.From <= to && from < then.lasts.To {
+			sites |= then.sitesAskedBy(r.behaviour)
+		}
 	}
 	for ; sites != 0; sites &= sites - 1 {
 		i := bits.TrailingZeros64(sites)
@@ -457,7 +459,8 @@ func (r *Resolver) mayMissReplies(from, to int64) bool {
 	if b.LosesFragments() {
 		largest = min(largest, int32(b.Unfragmented()))
 	}
-	return (!b.TCP || b.LosesFragments()) && r.World.signsLarger(largest, from).From <= to
+	reshaped := from < r.World.lasts.From
+	return (!b.TCP || b.LosesFragments()) && (reshaped || r.World.signsLarger(largest, from).From <= to)
 }
 
 // probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.

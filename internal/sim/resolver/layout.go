@@ -1,13 +1,17 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 // Where sites arrive or change, each keyset.Layout has a World of its own, which is indexed as if its settings had
 // always held. A resolver moves to the next by a Life event, and draws its home again. So no rule knows of the changes,
 // and none can see one coming. What is worked out for a whole life takes each World's answer for that one's time.
+// What outlasts a layout is in World.succeed.
 
 // NewWorld indexes the timeline of a population.Roster. It returns the World of the first layout.
 func NewWorld(t *keyset.Timeline) *World {
@@ -17,9 +21,44 @@ func NewWorld(t *keyset.Timeline) *World {
 		own.Sites = layout.Sites
 		all[i] = indexWorld(&own)
 		all[i].layouts, all[i].lasts = all, layout.Span
+		if i > 0 {
+			all[i].succeed(all[i-1])
+		}
 	}
 	return all[0]
 }
+
+// succeed notes what the last layout leaves behind. Like any change at the root, this one reaches a resolver at an hour
+// that drops or a timer which the model lacks may move.
+func (w *World) succeed(last *World) {
+	at := w.lasts.From
+	set := w.signedAt(at)
+	reaching := keyset.Span{From: at, To: at + set.TTL}
+	w.changes = append(slices.Clone(last.changes), reaching)
+	w.retractions = append(w.retractions, w.changes...)
+
+	first := w.servers[0]
+	differs := func(s server) bool { return s.maxReply != first.maxReply || s.cookie != first.cookie }
+	if slices.ContainsFunc(slices.Concat(last.servers, w.servers), differs) {
+		h := hazard{Span: reaching, lingers: set.TTL, bytes: set.Bytes, grown: true}
+		if slices.ContainsFunc(last.servers, func(s server) bool { return set.Bytes+s.cookie > s.maxReply }) {
+			h.bytes = keyset.MaxReplyBytes // Whoever it was too large for may go on failing.
+		}
+		w.hazards = append(w.hazards, h)
+	}
+
+	for i, site := range last.Sites {
+		kept := max(w.DataTTL, set.TTL, w.Sets[w.Served[i].SetAt(at-1)].TTL)
+		lately := func(frozen keyset.Span) bool { return frozen.From < at && frozen.To > at-kept }
+		behind := site.Propagation > last.fastest+harmlessLag || slices.ContainsFunc(site.Frozen, lately)
+		if behind && site.Share > 0 && w.Sites[i].Share == 0 {
+			w.leftovers = append(w.leftovers, keyset.Span{From: at, To: at + kept})
+		}
+	}
+}
+
+// ofLeftovers is what may come of the copies from a site that was behind the others as it lost its share.
+var ofLeftovers = verdict.SetOf(verdict.StaleZSK, verdict.SignatureExpired, verdict.BadSignatures)
 
 // during returns the World of a second.
 func (w *World) during(now int64) *World {

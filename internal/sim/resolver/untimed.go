@@ -221,7 +221,7 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.layouts {
-		if keeperOf == nil || len(w.hazards) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
+		if keeperOf == nil || len(w.hazards)+len(w.leftovers) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
 			continue
 		}
 		if err := c.expectHazardsIn(w, b, cacheAt, keeperOf); err != nil {
@@ -239,6 +239,9 @@ func (c *Account) expectHazardsIn(w *World, b *population.Behaviour, cacheAt Cac
 		return err
 	}
 	way := w.wayThrough(chain)
+	for _, span := range w.leftovers {
+		c.untimed = append(c.untimed, untimedDoubt{Span: span, causes: way.ofBogus(ofLeftovers)})
+	}
 	for at, f := range chain {
 		if f.Retimed != (keyset.Span{}) {
 			c.gaps = keyset.Span{From: min(c.gaps.From, f.Retimed.From), To: max(c.gaps.To, f.Retimed.To)}

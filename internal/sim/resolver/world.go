@@ -17,6 +17,9 @@ type World struct {
 	// layouts has the World of each, and lasts is the time of this one.
 	layouts []*World
 	lasts   keyset.Span
+	// changes holds the first TTL of each layout so far but the first, and leftovers the times for which copies may
+	// last from the sites that were behind as this one retired them.
+	changes, leftovers []keyset.Span
 	// Served holds what each site serves, and signer the newest set at each time.
 	Served []Served
 	signer Served

@@ -128,7 +128,7 @@ func onLuck(accounts []resolver.Account) (text string) {
 	}
 	if slices.ContainsFunc(accounts, func(a resolver.Account) bool { return a.Untimed }) {
 		text += " Its program, or a cache's, may fetch the key set at an hour that is not simulated," +
-			" and so meet a fault or a brief change of the root."
+			" and so meet a fault, a brief change or a lagging site of the root."
 	}
 	return text
 }
