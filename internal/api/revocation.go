@@ -161,7 +161,8 @@ func MountRevocationNews(mux *wire.Mux, read RevokedKeys, count func(context.Con
 		for deadline := time.Now().Add(newsPatience); ; {
 			n, err := count(r.Context())
 			due := err != nil || strconv.Itoa(n) != known || time.Now().After(deadline)
-			if due || !parallel.Sleep(r.Context(), newsEvery) {
+			next := time.Now().Truncate(newsEvery).Add(newsEvery) // All who wait are woken together.
+			if due || !parallel.Sleep(r.Context(), time.Until(next)) {
 				return n, err
 			}
 		}

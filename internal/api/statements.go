@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -158,36 +157,6 @@ func gather[T string | []string](
 		}
 	}
 	return gathered
-}
-
-// MountRelay has a coordinator fetch the statements for its workers: from one replica, and from all
-// if that one has too few.
-func MountRelay(mux *wire.Mux, journal *JournalClient) {
-	mux.Handle("GET "+statementsPath+"/for-workers", wire.Allow(pki.Worker),
-		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			all, path := journal.replicas.addresses(), statementsPath+nonceQuery(nonce)
-			signed, err := get[[]string](ctx, journal.replicas, path)
-			if err != nil || len(signed) > len(all)/2 {
-				return signed, err
-			}
-			others := gather[[]string](ctx, journal.replicas.client, all, path, len(all))
-			return append(signed, slices.Concat(others...)...), nil
-		}))
-}
-
-// AskStatements asks a replica for a majority's statements, or for a worker a coordinator.
-func AskStatements(
-	ctx context.Context, client *wire.Client, role pki.Role, address, nonce string,
-) (signed []string, err error) {
-	path := statementsPath
-	if role == pki.Worker {
-		path += "/for-workers"
-	}
-	if role == pki.Replica {
-		path = LastStatementsPath
-	}
-	_, err = client.Question(ctx, address, path+nonceQuery(nonce), &signed)
-	return signed, err
 }
 
 // ReadStatement returns what a replica of id's cluster has signed for this nonce, and which replica it is.

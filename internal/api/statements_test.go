@@ -37,11 +37,11 @@ func TestRelaysThatEachReachTooFewAddUpToAMajority(t *testing.T) {
 		want  int
 	}{pki.Operator: {a, 2}, pki.Worker: {coordinator, 3}} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		signed, err := AskStatements(ctx, cluster.Client("asker", role, pki.Roles()...), role, c.relay, "now")
+		signed, due, err := AskStatements(ctx, cluster.Client("asker", role, pki.Roles()...), role, c.relay, "now")
 		cancel()
 		names := map[string]bool{}
 		for _, statement := range signed {
-			if _, witness, err := ReadStatement(cluster.Identity("asker", role), statement, "now"); err == nil {
+			if _, witness, err := ReadStatement(cluster.Identity("asker", role), statement, due); err == nil {
 				names[witness.Name] = true
 			}
 		}

@@ -48,7 +48,7 @@ func newCoordinator(f *frame) (part, error) {
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
 		Journal: journal,
 		Peers:   peers(),
-		Dial:    dialCoordinator(&f.revoked, peerPath),
+		Dial:    dialCoordinator(&f.revoked, jury, peerPath),
 	})
 	if err != nil {
 		return nil, err
@@ -64,10 +64,13 @@ func newCoordinator(f *frame) (part, error) {
 
 // dialCoordinator returns a dialer whose links are used only once the list shows that the other end is not revoked.
 // It reads the list when somebody has answered, so that dialling a dead coordinator costs the replicas nothing.
-func dialCoordinator(list *revocationList, path string) link.Dialer {
+func dialCoordinator(list *revocationList, jury *jury, path string) link.Dialer {
 	client := wire.NewClient(list.id, pki.Coordinator)
 	return func(ctx context.Context, address string) (io.ReadWriteCloser, error) {
-		stream, err := client.Upgrade(ctx, address, path, list.check)
+		stream, err := client.Upgrade(ctx, address, path, func(ctx context.Context) error {
+			jury.answered.Store(&address)
+			return list.check(ctx)
+		})
 		if err != nil && fault.KindOf(err) == fault.Forbidden {
 			list.reread() // This node may be revoked, which only the replicas can tell it.
 		}

@@ -20,6 +20,8 @@ const (
 	askAgainAfter = 50 * time.Millisecond
 	// relayAfter is the pause before each relay is asked as well.
 	relayAfter = 400 * time.Millisecond
+	// A worker gives its coordinator workerRelayFor, before it asks the replicas itself.
+	workerRelayFor = time.Second
 	// By shortcutAfter, a near replica has shaken hands.
 	shortcutAfter = 25 * time.Millisecond
 	// settleWithin is longer than a replica takes to say that it has no quorum.
@@ -53,6 +55,11 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 	for _, i := range mathrand.Perm(len(relays)) {
 		h.untried = append(h.untried, relays[i])
 	}
+	if j.id.Role == pki.Worker {
+		if keys, settled, err := h.throughCoordinator(ctx); settled {
+			return keys, err
+		}
+	}
 	again, relay := time.NewTicker(askAgainAfter), time.NewTicker(relayAfter)
 	shortcut, began := time.NewTicker(shortcutAfter), time.Now()
 	defer shortcut.Stop()
@@ -81,10 +88,7 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 		case t := <-h.news:
 			h.heard[t.address], h.busy[t.address] = j.weigh(t), false
 		case statements := <-h.relayed:
-			h.relaying--
-			for _, t := range statements {
-				h.heard[t.address] = j.weigh(t)
-			}
+			h.take(statements)
 		}
 		if keys, settled, err := j.settle(slices.Collect(maps.Values(h.heard))); settled {
 			return keys, err
@@ -92,6 +96,31 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 		if h.relaying == 0 && h.tooFewAnswer() && !h.askRelay(ctx) {
 			return nil, h.failure()
 		}
+	}
+}
+
+// throughCoordinator is a worker's first try, which costs it one handshake and the replicas next to nothing.
+func (h *hearing) throughCoordinator(ctx context.Context) (keys []string, settled bool, refusal error) {
+	if own := h.answered.Load(); own != nil {
+		h.untried = slices.Insert(slices.DeleteFunc(h.untried, func(r string) bool { return r == *own }), 0, *own)
+	}
+	if !h.askRelay(ctx) {
+		return nil, false, nil
+	}
+	select {
+	case statements := <-h.relayed:
+		h.take(statements)
+	case <-time.After(workerRelayFor + wire.Slack(h.listed())):
+	case <-ctx.Done():
+	}
+	return h.settle(slices.Collect(maps.Values(h.heard)))
+}
+
+// take counts what a relay has brought.
+func (h *hearing) take(statements []testimony) {
+	h.relaying--
+	for _, t := range statements {
+		h.heard[t.address] = h.weigh(t)
 	}
 }
 
@@ -165,11 +194,11 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 	h.relaying++
 	go func() {
 		// A relay that fails brings nothing. The replicas' own failures say more.
-		signed, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
+		signed, due, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
 		var statements []testimony
 		const most = config.MaxReplicas * (config.MaxReplicas + 1) // A coordinator passes on what each has gathered.
 		for _, statement := range signed[:min(len(signed), most)] {
-			s, witness, err := api.ReadStatement(h.id, statement, nonce)
+			s, witness, err := api.ReadStatement(h.id, statement, due)
 			if err == nil && (h.id.Role != pki.Replica || witness.Name != h.id.Name) {
 				statements = append(statements,
 					testimony{Witness: witness, address: witness.Key, revoked: s.Keys, recovering: s.Recovering})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
@@ -36,6 +37,8 @@ type jury struct {
 	// relays can fetch the replicas' signed lists, for a member that does not reach enough of them itself.
 	relays      func() []string
 	relayClient *wire.Client
+	// answered is the coordinator that last took a link.
+	answered atomic.Pointer[string]
 
 	open  context.Context
 	close context.CancelFunc

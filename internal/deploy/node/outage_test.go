@@ -1,6 +1,8 @@
 package node
 
 import (
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,4 +38,23 @@ func TestAWorkersDialWaitsForTheQuorum(t *testing.T) {
 	if err := <-dialled; err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAWorkerHearsTheListThroughItsCoordinatorAlone(t *testing.T) {
+	testsize.Long(t)
+	s := newSite(t)
+	s.start("coordinator-1", pki.Coordinator)
+	worker := s.member("worker", pki.Worker)
+	j := majorityJury(worker)
+	defer j.dismiss()
+	var dialled atomic.Bool
+	j.client.Via(func(string) (string, error) {
+		dialled.Store(true)
+		return "", net.ErrClosed
+	})
+	s.eventually("a hearing needs no replica", func() bool {
+		dialled.Store(false)
+		_, err := j.hear(t.Context())
+		return err == nil && !dialled.Load()
+	})
 }

@@ -22,6 +22,9 @@ const workerRereadAfter = 30 * time.Second
 // mostNewsPause bounds the wait before the next replica is asked for news. It doubles while all of them fail.
 const mostNewsPause = 8 * time.Second
 
+// newsPingAfter is longer than a server waits before it pings, which is then all that the wait for news costs.
+const newsPingAfter = 6 * time.Second
+
 type workerPart struct {
 	*worker.Worker
 	directory *config.Directory
@@ -48,7 +51,7 @@ func (w workerPart) run(ctx context.Context) error {
 	defer w.jury.dismiss()
 	go w.revoked.follow(ctx, func() time.Duration { return workerRereadAfter })
 	go w.followNews(ctx)
-	dial := dialCoordinator(w.revoked, workerPath)
+	dial := dialCoordinator(w.revoked, w.jury, workerPath)
 	for ctx.Err() == nil {
 		if err := w.serveListed(ctx, dial); err != nil {
 			return err
@@ -59,7 +62,7 @@ func (w workerPart) run(ctx context.Context) error {
 
 // followNews reads the list as soon as one replica's has changed. That is only a hint, so any replica will do.
 func (w workerPart) followNews(ctx context.Context) {
-	client := wire.NewClient(w.revoked.id, pki.Replica)
+	client := wire.NewClient(w.revoked.id, pki.Replica).Unhurried(newsPingAfter)
 	defer client.Close()
 	known := len(w.revoked.id.Revoked.Keys())
 	for turn, pause := rand.Uint(), rereadAfter; ctx.Err() == nil; {

@@ -65,6 +65,12 @@ func (c *Client) After(ready func(context.Context) error) *Client {
 	return c
 }
 
+// Unhurried has a new client ping its servers only after so much silence, and returns it.
+func (c *Client) Unhurried(quiet time.Duration) *Client {
+	c.transport.HTTP2.SendPingTimeout = quiet
+	return c
+}
+
 // Ready waits as each call does first.
 func (c *Client) Ready(ctx context.Context) error {
 	if c.ready == nil {
