@@ -57,7 +57,7 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	b.PromisedInstalls = b.PromisedInstalls || request.Promises
 	b.Unassumed = b.Unassumed || request.Unassumes
 	b.countLosses(c)
-	b.Stakes = request.Stakes
+	b.setStakes(request.Stakes)
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
 		b.DroppedInDoubt = true
@@ -79,9 +79,7 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	}
 	b.changeInputs(c, request.Outline, entry)
 	b.noteTimely(c)
-	if request.KeepsRoot {
-		b.SameRoot = append(slices.Clip(b.SameRoot), len(b.Entries))
-	}
+	b.noteRoot(request)
 	b.Forecasts = b.Actual && c.Format >= formatForecasts
 
 	entry = b.Entries[len(b.Entries)-1]

@@ -102,16 +102,19 @@ func (l *Ledger) approve(b *runRecord, c Command) error {
 	return nil
 }
 
+// takeBacks outlives the approvals that it has ended.
+type takeBacks struct {
+	// TakenBack holds the version at which each operator last took an approval back.
+	TakenBack map[string]uint64 `json:"taken_back,omitempty"`
+}
+
 // noteTakeBack also ends the sender's approvals that are still on their way.
 func (l *Ledger) noteTakeBack(b *runRecord, c Command) {
 	if c.Format < formatFinalTakeBacks {
 		return
 	}
 	l.changed(b, c)
-	if b.TakenBack == nil {
-		b.TakenBack = map[string]uint64{}
-	}
-	b.TakenBack[c.Actor] = b.Version
+	b.TakenBack = with(b.TakenBack, c.Actor, b.Version)
 }
 
 func (b *runRecord) checkApprovable(c Command) error {

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -106,7 +105,7 @@ func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
 		return Outcome{Err: b.Stopped()}
 	case c.Observe != nil:
 		b.append(c.At, c.wordedFinding())
-		b.Echoes = append(slices.Clip(b.Echoes), len(b.Entries))
+		b.noteEcho(len(b.Entries))
 	case c.Register != nil:
 		b.append(c.At, b.wordedTarget(c))
 	case c.Watched != nil:
@@ -156,9 +155,7 @@ func (l *Ledger) answered(c Command) {
 	a := l.answers[c.Attempt.Intent]
 	switch since := min(c.Attempt.Since, l.version); {
 	case c.Withdraw && l.isBystander(c, c.Run):
-		bystanders := map[string]uint64{} // A checkpoint may hold the old map.
-		maps.Copy(bystanders, a.Bystanders)
-		bystanders[c.Actor], a.Bystanders = max(since, bystanders[c.Actor]), bystanders
+		a.Bystanders = with(a.Bystanders, c.Actor, max(since, a.Bystanders[c.Actor]))
 	case c.Withdraw:
 		a.Refused = since
 	default:
@@ -182,10 +179,7 @@ func (l *Ledger) reworded(c Command, a answer) map[string]uint64 {
 	if b := l.run(a.Run); b == nil || !b.Actual && c.Observe == nil {
 		return a.Reworded
 	}
-	wordings := map[string]uint64{}
-	maps.Copy(wordings, a.Reworded)
-	wordings[a.Wording] = a.Done
-	return wordings
+	return with(a.Reworded, a.Wording, a.Done)
 }
 
 // Version returns a number that rises whenever a run changes or a request is answered.

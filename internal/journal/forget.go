@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,8 +18,6 @@ const (
 	rememberedVersions = 1 << 16
 	// forgetEvery is the number of versions whose answers are dropped together.
 	forgetEvery = 1 << 12
-	// These shape the Bloom filter of format 3.
-	filterBytes, filterProbes = 1 << 20, 7
 )
 
 // ErrForgotten answers a request that is too old to be told from one that was answered.
@@ -78,22 +75,13 @@ func (l *Ledger) mayHaveForgotten(c Command) bool {
 			return true
 		}
 	}
-	unset := func(bit uint32) bool { return f.ids[bit/8]&(1<<(bit%8)) == 0 }
-	return f.ids != nil && !slices.ContainsFunc(filterBits(c.RequestID), unset)
+	return f.filterHolds(c.RequestID)
 }
 
 // fingerprint returns the key of the record for a forgotten id, and what stands for the id in it.
 func fingerprint(requestID string) (key string, rest []byte) {
 	sum := sha256.Sum256([]byte(requestID))
 	return fmt.Sprintf("%s%x", forgottenIDPrefix, sum[:2]), sum[2:10]
-}
-
-func filterBits(requestID string) []uint32 {
-	sum, bits := sha256.Sum256([]byte(requestID)), make([]uint32, filterProbes)
-	for i := range bits {
-		bits[i] = binary.BigEndian.Uint32(sum[4*i:]) % (8 * filterBytes)
-	}
-	return bits
 }
 
 // forget drops the answers and receipts that have grown old.
@@ -130,15 +118,4 @@ func (l *Ledger) forget() {
 		key, rest := fingerprint(id)
 		l.records.Put(key, slices.Concat(l.records.Get(key), rest))
 	}
-}
-
-func (f *forgotten) add(requestIDs []string) {
-	ids := make([]byte, filterBytes)
-	copy(ids, f.ids)
-	for _, id := range requestIDs {
-		for _, bit := range filterBits(id) {
-			ids[bit/8] |= 1 << (bit % 8)
-		}
-	}
-	f.ids = ids
 }

@@ -9,13 +9,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
-// sealState is what a real rollover's seal rests on beside its reports, and who may have missed a change of it.
-type sealState struct {
-	// Revisions counts the changes that have given a real rollover a new seal.
-	Revisions int     `json:"revisions,omitempty"`
-	SinceStep gateLog `json:"since_step,omitzero"`
-}
-
 // approvalDigits is the length of a run's approval. Operators type it, and know it as the seal.
 const approvalDigits = 16
 
@@ -42,16 +35,6 @@ func (b *runRecord) approval() string {
 		names = append(names, strconv.Itoa(b.Revisions))
 	}
 	return Hash([]byte(strings.Join(names, "\n")))[:approvalDigits]
-}
-
-// revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
-func (b *runRecord) revise(c Command) {
-	if c.Format >= formatWholeSeals && b.Actual {
-		b.Revisions++
-		if !slices.Contains(b.SinceStep.Revisers, c.Actor) {
-			b.SinceStep.Revisers = append(b.SinceStep.Revisers, c.Actor)
-		}
-	}
 }
 
 // ofReport returns the report's seal, given that or one for a date.

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -17,6 +16,25 @@ type Halt struct {
 
 // cancelledBy begins the Halted of a run that an operator has cancelled.
 const cancelledBy = "it was cancelled by "
+
+// cancellations says which of a run's sweeps no longer want it.
+type cancellations struct {
+	// Dormant names the sweeps that have been cancelled since they last asked for the run.
+	Dormant []string `json:"dormant,omitempty"`
+}
+
+// join makes a background run part of a sweep, and reports whether it was not yet, or that sweep had been cancelled.
+func (b *runRecord) join(sweep string) bool {
+	joins := b.Background && sweep != "" && !slices.Contains(b.Sweeps, sweep)
+	if joins {
+		b.Sweeps = append(slices.Clip(b.Sweeps), sweep)
+	}
+	dormant := slices.Index(b.Dormant, sweep)
+	if dormant >= 0 {
+		b.Dormant = slices.Delete(b.Dormant, dormant, dormant+1)
+	}
+	return joins || dormant >= 0
+}
 
 // cancel halts a run at an operator's wish. A run with nothing to compute gets no entry.
 // One that is cancelled with a sweep goes on while another sweep still wants it.
@@ -38,10 +56,7 @@ func (l *Ledger) cancel(b *runRecord, c Command) {
 
 // tellSweep has a sweep's client stop, once the run is marked as changed.
 func (l *Ledger) tellSweep(b *runRecord, sweep string) {
-	cancels := map[string]uint64{} // Readers may hold the old map.
-	maps.Copy(cancels, b.Cancels)
-	cancels[sweep] = l.version + 1
-	b.Cancels = cancels
+	b.Cancels = with(b.Cancels, sweep, l.version+1)
 }
 
 func (b *runRecord) wantedBySweep() bool {

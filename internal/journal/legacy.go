@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +11,16 @@ import (
 )
 
 // No command of this release follows the rules in this file. They stay so that old logs replay to the same entries.
+
+type setbacks struct {
+	// Setbacks holds the phases of a real rollover that were no go on other dates, since its last irreversible step.
+	Setbacks []priorDecision `json:"setbacks,omitempty"`
+}
+
+type foresight struct {
+	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
+	Foreseen time.Time `json:"foreseen,omitzero"`
+}
 
 // Formats 4 to 6 have setbacks.
 //
@@ -153,18 +165,12 @@ func (u unsettled) turnedOn(forecast Run) []priorDecision {
 	})
 }
 
-// forgetSetbacks follows an irreversible step. An amendment keeps those that are no go even now.
-func (b *runRecord) forgetSetbacks() {
+// forgetRetired follows an irreversible step. An amendment keeps the setbacks that are no go even now.
+func (b *runRecord) forgetRetired() {
 	still := b.setbacksFrom(b.Saved + 1)
-	b.Setbacks, b.Unsettled = nil, slices.Clone(b.Unsettled)
-	for i, u := range b.Unsettled {
-		b.Unsettled[i].Setbacks = nil
-		for _, s := range u.Setbacks {
-			if slices.ContainsFunc(still, s.sameStep) {
-				b.Unsettled[i].Setbacks = append(b.Unsettled[i].Setbacks, s)
-			}
-		}
-	}
+	isOver := func(s priorDecision) bool { return !slices.ContainsFunc(still, s.sameStep) }
+	b.reviseUnsettled(func(u *unsettled) { u.Setbacks = slices.DeleteFunc(slices.Clone(u.Setbacks), isOver) })
+	b.Setbacks, b.Foreseen = nil, time.Time{}
 }
 
 // noteForeseen is the rule up to format 3, which remembered one date for all evidence.
@@ -199,4 +205,72 @@ func standingOfFormat3(so *report.Signals, next report.Signals) *report.Signals 
 func (b *runRecord) turnedWith(helped []string) []string {
 	isTurned := func(step string) bool { return slices.Contains(b.Turned, step) }
 	return slices.Concat(b.Turned, slices.DeleteFunc(slices.Clone(helped), isTurned))
+}
+
+// watchedInFormat5 is the rule up to that format, which kept one look at each subject.
+func (b *runRecord) watchedInFormat5(c Command) {
+	standing := slices.Clone(b.Watch)
+	sameKind := func(x, y report.Departure) bool { return x.Kind == y.Kind }
+	for _, look := range c.Watched.Looks {
+		i := standing.Of(look.Site)
+		if i < 0 {
+			i, standing = len(standing), append(standing, report.Look{})
+		}
+		alike := slices.EqualFunc(look.Departures, standing[i].Departures, sameKind)
+		if b.Actual && len(look.Departures) > 0 && !alike {
+			b.LastLag = b.Head
+		}
+		isDrill := IsAhead(look.At, c.At) && !IsAhead(standing[i].At, c.At)
+		if look.Replaces(standing[i]) && (!isDrill || len(standing[i].Departures) == 0) {
+			standing[i] = look
+		}
+	}
+	b.Watch = standing
+}
+
+// dateReceipts takes over the receipts of formats 1 and 2, as if they were all given now.
+func (l *Ledger) dateReceipts() {
+	for id, r := range l.receipts {
+		r.Version = l.version
+		l.receipts[id] = r
+		l.dirty[requestPrefix+id], l.dirty[receiptPrefix+id] = true, true
+	}
+}
+
+// These shape the Bloom filter in which format 3 kept forgotten request ids.
+const filterBytes, filterProbes = 1 << 20, 7
+
+func filterBits(requestID string) []uint32 {
+	sum, bits := sha256.Sum256([]byte(requestID)), make([]uint32, filterProbes)
+	for i := range bits {
+		bits[i] = binary.BigEndian.Uint32(sum[4*i:]) % (8 * filterBytes)
+	}
+	return bits
+}
+
+func (f *forgotten) add(requestIDs []string) {
+	ids := make([]byte, filterBytes)
+	copy(ids, f.ids)
+	for _, id := range requestIDs {
+		for _, bit := range filterBits(id) {
+			ids[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	f.ids = ids
+}
+
+// filterHolds reports whether that filter has an id, or one like it.
+func (f *forgotten) filterHolds(requestID string) bool {
+	unset := func(bit uint32) bool { return f.ids[bit/8]&(1<<(bit%8)) == 0 }
+	return f.ids != nil && !slices.ContainsFunc(filterBits(requestID), unset)
+}
+
+// A Resetting is, in format 6, an amendment that changed how some resolvers behave.
+type Resetting struct {
+	// From and To are the populations on either side of it.
+	From string `json:"from"`
+	To   string `json:"to"`
+	// List names a blob with the largest of those resolvers, and Users ranks the update among others.
+	List  string `json:"list"`
+	Users int64  `json:"users"`
 }

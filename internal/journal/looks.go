@@ -8,6 +8,19 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+// rootChanges tells which looks were held against the same root.
+type rootChanges struct {
+	// SameRoot lists the amendments whose new plan asks nothing else of the root.
+	SameRoot []int `json:"same_root,omitempty"`
+}
+
+// noteRoot follows the entry of an amendment.
+func (b *runRecord) noteRoot(request Amend) {
+	if request.KeepsRoot {
+		b.SameRoot = append(slices.Clip(b.SameRoot), len(b.Entries))
+	}
+}
+
 // A savedLook is a look with the entry that brought it.
 type savedLook struct {
 	report.Look

@@ -103,3 +103,9 @@ func (b *runRecord) checkLoss(c Command) error {
 		display.Count(max(had.Users-lost.Users, 0)), display.Plural(had.Users, "user")).
 		WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
 }
+
+// Size is a number of resolvers, and their users.
+type Size struct {
+	Resolvers int64 `json:"resolvers"`
+	Users     int64 `json:"users"`
+}

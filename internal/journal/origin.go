@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"maps"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -64,8 +63,6 @@ func (b *runRecord) label(request Register) bool {
 		b.Variants[request.Sweep] == request.Variant {
 		return false
 	}
-	variants := map[string]Variant{} // Readers may hold the old map.
-	maps.Copy(variants, b.Variants)
-	variants[request.Sweep], b.Variants = request.Variant, variants
+	b.Variants = with(b.Variants, request.Sweep, request.Variant)
 	return true
 }

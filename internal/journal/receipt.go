@@ -32,15 +32,6 @@ func (l *Ledger) keepReceipt(c Command, run string, version uint64) {
 	}
 }
 
-// dateReceipts takes over the receipts of formats 1 and 2, as if they were all given now.
-func (l *Ledger) dateReceipts() {
-	for id, r := range l.receipts {
-		r.Version = l.version
-		l.receipts[id] = r
-		l.dirty[requestPrefix+id], l.dirty[receiptPrefix+id] = true, true
-	}
-}
-
 // recall returns the outcome of a command whose request id has been answered, or may have been.
 func (l *Ledger) recall(c Command) (outcome Outcome, ok bool) {
 	r, known := l.receipts[c.RequestID]

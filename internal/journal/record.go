@@ -1,12 +1,13 @@
 package journal
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
 
 // A runRecord is all that the ledger keeps about one run. Its fields are stored in this order, and those of the
-// parts that it embeds as its own.
+// parts that it embeds as its own. Any rule may read any part, but only the file that declares one writes it.
 type runRecord struct {
 	Run
 	Entries []Entry `json:"entries"`
@@ -16,33 +17,19 @@ type runRecord struct {
 	Shared int `json:"shared,omitempty"`
 	losses
 	sealState
-	// TakenBack holds the version at which each operator last took an approval back.
-	TakenBack map[string]uint64 `json:"taken_back,omitempty"`
+	takeBacks
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
 	Stakes *Stakes `json:"stakes,omitempty"`
 	// Found is the last that was sealed.
 	Found *SealedFound `json:"found,omitempty"`
-	// Unsettled holds the amendments that may yet turn a phase into a go.
-	Unsettled []unsettled `json:"unsettled,omitempty"`
-	// Dormant names the sweeps that have been cancelled since they last asked for the run.
-	Dormant []string `json:"dormant,omitempty"`
-	// Setbacks holds the phases of a real rollover that were no go on other dates, since its last irreversible step.
-	Setbacks []priorDecision `json:"setbacks,omitempty"`
-	// Echoes lists the entries that are no news: a finding in other words, or a posted one whose log has come.
-	Echoes []int `json:"echoes,omitempty"`
-	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
-	LastDecided []priorDecision `json:"last_decided,omitempty"`
+	turns
+	cancellations
+	setbacks
+	echoes
+	lastDecisions
 	timeliness
-	// SameRoot lists the amendments whose new plan asks nothing else of the root.
-	SameRoot []int `json:"same_root,omitempty"`
-	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
-	Foreseen time.Time `json:"foreseen,omitzero"`
-}
-
-// Size is a number of resolvers, and their users.
-type Size struct {
-	Resolvers int64 `json:"resolvers"`
-	Users     int64 `json:"users"`
+	rootChanges
+	foresight
 }
 
 // state returns a copy of the run that later commands will not change.
@@ -85,13 +72,14 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 	entry.Kind, entry.Step = KindStep, next.Step
 	b.append(at, entry)
 	if next.Irreversible {
-		b.Turned, b.Foreseen = nil, time.Time{}
+		// The step has answered for all that spoke against it.
+		b.Turned, b.RivalTag = nil, false
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
-		b.RivalTag = false
-		b.Unassumed, b.Stakes = false, b.Stakes.AfterIrreversible(entry.Reason)
-		b.forgetSetbacks()
+		b.Unassumed = false
+		b.setStakes(b.Stakes.AfterIrreversible(entry.Reason))
+		b.forgetRetired()
 	}
-	b.SinceStep = gateLog{}
+	b.beginGateLog()
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil
 	b.Target = max(b.Target, b.Saved)
@@ -156,4 +144,12 @@ func (r Run) LastIrreversible() (phase int) {
 		phase--
 	}
 	return phase
+}
+
+// with returns a copy of a map with one more item. Readers and snapshots may hold the old one.
+func with[V any](items map[string]V, key string, value V) map[string]V {
+	copied := map[string]V{}
+	maps.Copy(copied, items)
+	copied[key] = value
+	return copied
 }

@@ -54,19 +54,6 @@ func (l *Ledger) open(c Command, request Register) *runRecord {
 	return b
 }
 
-// join makes a background run part of a sweep, and reports whether it was not yet, or that sweep had been cancelled.
-func (b *runRecord) join(sweep string) bool {
-	joins := b.Background && sweep != "" && !slices.Contains(b.Sweeps, sweep)
-	if joins {
-		b.Sweeps = append(slices.Clip(b.Sweeps), sweep)
-	}
-	dormant := slices.Index(b.Dormant, sweep)
-	if dormant >= 0 {
-		b.Dormant = slices.Delete(b.Dormant, dormant, dormant+1)
-	}
-	return joins || dormant >= 0
-}
-
 // adopt gives the run new inputs.
 func (b *runRecord) adopt(at time.Time, outline Outline) {
 	b.Inputs, b.Phases = outline.Inputs, keepReports(outline.Phases, b.Phases)
@@ -192,7 +179,7 @@ func (l *Ledger) branch(c Command) error {
 	if c.Format >= formatOrigins {
 		b.Origin = Origin{parent.Name, min(amended.Past(), request.Shared)}
 	}
-	b.Amendments, b.Unsettled = amended.Amendments, amended.Unsettled
+	b.inheritTurns(amended)
 	b.inheritLosses(amended.losses)
 	b.append(c.At, Entry{Kind: KindBranch, Actor: c.Actor, Note: c.Note, Parent: parent.Name, ParentHead: parent.Head})
 	b.inherit(c, parent, request.Shared)

@@ -124,6 +124,14 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	return nil
 }
 
+// echoes keeps the entries that must stay in the chain from counting as findings.
+type echoes struct {
+	// Echoes lists the entries that are no news: a finding in other words, or a posted one whose log has come.
+	Echoes []int `json:"echoes,omitempty"`
+}
+
+func (e *echoes) noteEcho(seq int) { e.Echoes = append(slices.Clip(e.Echoes), seq) }
+
 // outvotePosted stops counting the good news that was posted of a day, once the run keeps a log of that day.
 func (b *runRecord) outvotePosted(c Command) {
 	if c.Format < formatKeptLogs {
@@ -133,7 +141,7 @@ func (b *runRecord) outvotePosted(c Command) {
 	for _, posted := range findings {
 		covers := func(e Entry) bool { return e.Signals.AllLogs && e.Signals.Day.Equal(posted.Signals.Day) }
 		if !posted.Signals.AllLogs && !posted.Signals.Lags() && slices.ContainsFunc(findings, covers) {
-			b.Echoes = append(slices.Clip(b.Echoes), posted.Seq)
+			b.noteEcho(posted.Seq)
 		}
 	}
 }

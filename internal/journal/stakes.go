@@ -20,16 +20,6 @@ type Stakes struct {
 	Resettings []Resetting `json:"resettings,omitempty"`
 }
 
-// A Resetting is an amendment that changed how some resolvers behave.
-type Resetting struct {
-	// From and To are the populations on either side of it.
-	From string `json:"from"`
-	To   string `json:"to"`
-	// List names a blob with the largest of those resolvers, and Users ranks the update among others.
-	List  string `json:"list"`
-	Users int64  `json:"users"`
-}
-
 // A PastInstall is the last install that an amendment brought. It is no promise for as long as one of the
 // first Steps, or some evidence that the run had with the Inputs, stands with a date that is no earlier.
 type PastInstall struct {
@@ -112,3 +102,5 @@ func (s *Stakes) lists() (hashes []string) {
 	}
 	return hashes
 }
+
+func (b *runRecord) setStakes(stakes *Stakes) { b.Stakes = stakes }

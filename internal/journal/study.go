@@ -1,10 +1,6 @@
 package journal
 
-import (
-	"maps"
-
-	"halvard.example/rollcall/internal/base/fault"
-)
+import "halvard.example/rollcall/internal/base/fault"
 
 // Limits on studies.
 const (
@@ -49,9 +45,7 @@ func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 		return fault.Refusedf("run %s has %d kinds of study, which is the limit", b.Name, maxStudiesOfRun)
 	}
 	l.records.Put(attachmentPrefix+s.Hash, s.Packed)
-	studies := map[string]Study{} // Readers may hold the old map.
-	maps.Copy(studies, b.Studies)
-	studies[s.Kind], b.Studies = Study{s.Hash, shown.Position()}, studies
+	b.Studies = with(b.Studies, s.Kind, Study{s.Hash, shown.Position()})
 	l.changed(b, c)
 	return nil
 }

@@ -16,6 +16,31 @@ import (
 // The limits are shares, so users that are added to a real rollover also make room for bad news that comes later.
 // Such an amendment stays noted until some go would not stand without them, which is a turn too.
 
+// turns is what a run needs to tell a turn when its reports come.
+type turns struct {
+	// Unsettled holds the amendments that may yet turn a phase into a go. Branches share the list.
+	Unsettled []unsettled `json:"unsettled,omitempty"`
+}
+
+// lastDecisions outlasts the reports that a change drops.
+type lastDecisions struct {
+	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
+	LastDecided []priorDecision `json:"last_decided,omitempty"`
+}
+
+// inheritTurns starts a branch with its parent's amendments, settled or not.
+func (b *runRecord) inheritTurns(parent *runRecord) {
+	b.Amendments, b.Unsettled = parent.Amendments, parent.Unsettled
+}
+
+// reviseUnsettled changes a copy of each.
+func (t *turns) reviseUnsettled(change func(*unsettled)) {
+	t.Unsettled = slices.Clone(t.Unsettled)
+	for i := range t.Unsettled {
+		change(&t.Unsettled[i])
+	}
+}
+
 // An unsettled amendment has changed phases that have not been a go since, or has added users.
 type unsettled struct {
 	report.Amendment
@@ -98,15 +123,12 @@ func decisionIn(phases []priorDecision, step string) report.Decision {
 
 // shareCredit notes that another amendment changes some phases, so that no earlier one turns them alone.
 func (b *runRecord) shareCredit(changed []priorDecision) {
-	b.Unsettled = slices.Clone(b.Unsettled) // Branches share the lists.
-	for i, u := range b.Unsettled {
-		b.Unsettled[i].AtStake = slices.Clone(u.AtStake)
+	b.reviseUnsettled(func(u *unsettled) {
+		u.AtStake = slices.Clone(u.AtStake)
 		for j, s := range u.AtStake {
-			if slices.ContainsFunc(changed, s.sameStep) {
-				b.Unsettled[i].AtStake[j].Withstood = true
-			}
+			u.AtStake[j].Withstood = s.Withstood || slices.ContainsFunc(changed, s.sameStep)
 		}
-	}
+	})
 }
 
 // atStake lists the phases that an outline would change, and that are not a go. Amending quickly must hide none.

@@ -91,24 +91,3 @@ func (b *runRecord) seenTooEarly(c Command) string {
 	}
 	return early.String()
 }
-
-// watchedInFormat5 is the rule up to that format, which kept one look at each subject.
-func (b *runRecord) watchedInFormat5(c Command) {
-	standing := slices.Clone(b.Watch)
-	sameKind := func(x, y report.Departure) bool { return x.Kind == y.Kind }
-	for _, look := range c.Watched.Looks {
-		i := standing.Of(look.Site)
-		if i < 0 {
-			i, standing = len(standing), append(standing, report.Look{})
-		}
-		alike := slices.EqualFunc(look.Departures, standing[i].Departures, sameKind)
-		if b.Actual && len(look.Departures) > 0 && !alike {
-			b.LastLag = b.Head
-		}
-		isDrill := IsAhead(look.At, c.At) && !IsAhead(standing[i].At, c.At)
-		if look.Replaces(standing[i]) && (!isDrill || len(standing[i].Departures) == 0) {
-			standing[i] = look
-		}
-	}
-	b.Watch = standing
-}

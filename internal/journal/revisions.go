@@ -5,6 +5,26 @@ import "slices"
 // An operator who gives no seal may have read the report at any time since the last step. So their reason counts only
 // if no objection can be new to them.
 
+// sealState is what a real rollover's seal rests on beside its reports, and who may have missed a change of it.
+type sealState struct {
+	// Revisions counts the changes that have given a real rollover a new seal.
+	Revisions int     `json:"revisions,omitempty"`
+	SinceStep gateLog `json:"since_step,omitzero"`
+}
+
+// revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
+func (b *runRecord) revise(c Command) {
+	if c.Format >= formatWholeSeals && b.Actual {
+		b.Revisions++
+		if !slices.Contains(b.SinceStep.Revisers, c.Actor) {
+			b.SinceStep.Revisers = append(b.SinceStep.Revisers, c.Actor)
+		}
+	}
+}
+
+// beginGateLog follows each step.
+func (b *runRecord) beginGateLog() { b.SinceStep = gateLog{} }
+
 // A gateLog is what has happened to a real rollover's objections since its last step.
 type gateLog struct {
 	// Objected is set once the report has had any. Always holds the subjects that it has had whenever it did.
