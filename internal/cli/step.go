@@ -115,13 +115,8 @@ func (a *app) step(
 
 // approved returns the request for a run's next step with the present seal, unless it names one. An irreversible step
 // of a real rollover must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
-// Nor would that ask for a correction's approvals.
 func approved(run journal.Run, request service.StepRequest) (service.StepRequest, error) {
 	phase, _ := run.Find(request.Step)
-	if request.Correct && run.GuardsCorrections() && jobs.IsEarlier(run.Inputs) &&
-		!request.PerformedAt.Equal(run.Phases[max(phase, 0)].From) {
-		return request, jobs.CheckModel(run.Inputs)
-	}
 	if phase != run.Saved+1 {
 		return request, nil
 	}

@@ -3,12 +3,11 @@ package journal
 import "encoding/json"
 
 // Veto implements replica.Formatted. During an upgrade the older replicas take the writes, by their own gate and on
-// reports of their own model. An irreversible step of a real rollover must pass this release's, as must a correction
-// that may need approvals, so its withdrawal takes its place. The older replica words that as a final refusal, and a
-// copy that was saved earlier still succeeds.
+// reports of their own model. An irreversible step of a real rollover must pass this release's, so its withdrawal takes
+// its place. The older replica words that as a final refusal, and a copy that was saved earlier still succeeds.
 func (l *Ledger) Veto(encoded []byte) (substitute []byte) {
 	var c Command
-	if json.Unmarshal(encoded, &c) != nil || !l.mayBeIrreversible(c) && !l.mayNeedCorrectors(c) {
+	if json.Unmarshal(encoded, &c) != nil || !l.mayBeIrreversible(c) {
 		return nil
 	}
 	return mustEncode(Command{
@@ -31,13 +30,4 @@ func (l *Ledger) mayBeIrreversible(c Command) bool {
 		return false
 	}
 	return c.Step.After != run.Position() || known && run.Phases[phase].Irreversible
-}
-
-// mayNeedCorrectors reports whether a command gives a saved step another date, once an approved one is saved.
-func (l *Ledger) mayNeedCorrectors(c Command) bool {
-	if c.Amend == nil || c.Amend.Corrects == nil || c.Amend.Inputs == c.Amend.After.Inputs {
-		return false
-	}
-	run, err := l.Run(c.Run)
-	return err == nil && run.GuardsCorrections()
 }

@@ -44,34 +44,17 @@ func TestAnOlderReplicasIrreversibleStepIsWithdrawn(t *testing.T) {
 	}
 }
 
-func TestAnOlderReplicasCorrectionOfAnApprovedRecordIsWithdrawn(t *testing.T) {
-	for approvals := range 2 {
-		r := olderRecord(approvals, false)
-		later := outline(journal.Inputs{Plan: "revoke!@2,destroy!", Population: "first"})
-		correction := journal.Command{Format: r.format, Run: "real", Amend: &journal.Amend{
-			Outline: later, After: r.run().Position(), Corrects: &journal.Correction{Step: "revoke"},
-		}}
-		if vetoed := r.Veto(must.Have(json.Marshal(correction))) != nil; vetoed != (approvals > 0) {
-			t.Errorf("with %d approvals, vetoed is %t", approvals, vetoed)
-		}
-	}
-}
-
 // olderRecord has saved its revocation with a reason, under the last release.
-func olderRecord(approvals int, turned bool) rollover {
+func olderRecord(turned bool) rollover {
 	r := rollover{journal.NewLedger(), journal.CommandFormat - 1}
 	first := outline(journal.Inputs{Plan: "revoke!,destroy!", Population: "first"})
-	must.Have(r.apply(journal.Command{Register: &journal.Register{Outline: first, Actual: true, Approvals: approvals}}))
+	must.Have(r.apply(journal.Command{Register: &journal.Register{Outline: first, Actual: true}}))
 	must.Have(r.apply(journal.Command{Claim: &journal.Claim{Coordinator: "c1"}}))
 	if turned {
 		r.sealAll(report.NoGo)
 		r.amend(first.Plan, "second")
 	}
 	run := r.sealAll(report.Go)
-	for range approvals {
-		approval := &journal.Approve{Step: "revoke", Seal: run.Approval, Reason: "so"}
-		must.Have(r.apply(journal.Command{Actor: "second", Approve: approval}))
-	}
 	must.Have(r.apply(journal.Command{Step: &journal.Step{
 		ID: "revoke", After: run.Position(), PerformedAt: time.Unix(1, 0), Approval: run.Approval, Reason: "so",
 	}}))
@@ -80,7 +63,7 @@ func olderRecord(approvals int, turned bool) rollover {
 
 func TestAnOlderStepsReasonForATurnAnswersForTheTerms(t *testing.T) {
 	for _, turned := range []bool{true, false} {
-		r := olderRecord(0, turned)
+		r := olderRecord(turned)
 		inputs := r.run().Inputs
 		r.format, inputs.Model = journal.CommandFormat, "6"
 		run := must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: outline(inputs), After: r.run().Position()}}))

@@ -11,3 +11,5 @@ Found by: a tester of the upgrade.
 **Test.** `TestAnOlderReplicasCorrectionOfAnApprovedRecordIsWithdrawn`.
 
 **Cost.** Harmless corrections of such a record also wait for the end of the upgrade.
+
+**Since.** Only 2c2f673d may run beside the next release, and it asks for those approvals itself. So the veto of corrections, the check in the command and this test are gone.
