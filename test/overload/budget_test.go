@@ -21,10 +21,20 @@ func TestNoFailureIsSureThatRestsOnWhatTheRootTakesBack(t *testing.T) { cutShort
 
 func TestNoFailureIsSureThatOtherTimersWouldMoveOutOfItsPhase(t *testing.T) { cutShort(t, storm.Moved) }
 
+func reshapedCase(seed uint64) populationtest.Case {
+	return []func(uint64) populationtest.Case{randomCase, storm.TakenBack, storm.Moved}[seed%3](seed).Reshaped(seed)
+}
+
 func TestNoFailureIsSureThatAChangeOfASiteMayEnd(t *testing.T) {
 	testsize.Long(t)
-	kinds := []func(uint64) populationtest.Case{randomCase, storm.TakenBack, storm.Moved}
-	cutShort(t, func(seed uint64) populationtest.Case { return kinds[seed%3](seed).Reshaped(seed) })
+	cutShort(t, reshapedCase)
+}
+
+// It or its cache lacks a key by the hour of a probe, and only then asks a root whose replies are too large for it.
+func TestNoFailureIsSureOfAForwarderThatItsCacheMightHaveSpared(t *testing.T) {
+	const seed = 1012
+	whole := playAll(t, jobOf(t, reshapedCase(seed), seed))
+	compareWithCut(t, whole, whole.randomBudget(seed))
 }
 
 // With other timers, each would have fetched again as soon as the limit was raised.

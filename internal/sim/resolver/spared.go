@@ -30,8 +30,11 @@ func (r *Resolver) unlearned() verdict.CauseSet {
 
 // unlearnedBehind returns that of the resolver and its caches, as far as a failure of some cause may come of it.
 func (r *Resolver) unlearnedBehind(cause verdict.Cause) (causes verdict.CauseSet) {
-	if cause == verdict.UpstreamFailing {
+	if cause == verdict.UpstreamFailing || r.forwarding.fallenBack { // Its caches might have spared it the root.
 		causes = r.forwarding.above.Unlearned
+	}
+	if r.forwarding.rejecting && r.tracksKeys() { // No reply need have told it why.
+		causes |= bySightings
 	}
 	// Once it has ceased to validate, it may forward without the CD bit.
 	if cause.LacksKey() || cause == verdict.ValidationOff || cause == verdict.UpstreamFailing && r.store.Off {
