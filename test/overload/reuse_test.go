@@ -74,9 +74,17 @@ func amended(p *plan.Plan, random *rand.Rand) *plan.Plan {
 	other.Steps = slices.Clone(p.Steps)
 	from, by := random.IntN(len(p.Steps)+1), 1+random.Int64N(p.End/8+1)
 	other.End += by
-	switch random.IntN(3) {
+	switch random.IntN(5) {
 	case 0:
 		other.Steps = other.Steps[:from]
+	case 2: // A checkpoint changes nothing at the root.
+		if from > 0 {
+			other.Steps = slices.Insert(other.Steps, from, plan.Step{ID: "added", At: p.Steps[from-1].At + by})
+		}
+	case 3:
+		if from < len(p.Steps) {
+			other.Steps[from].At += by - p.End/16
+		}
 	case 1:
 		other.Steps = append(other.Steps, plan.Step{ID: "added", At: p.End})
 	default:
@@ -99,7 +107,7 @@ func TestReuseAndSideBySidePlaysChangeNoByte(t *testing.T) {
 		random, shelf := rand.New(rand.NewPCG(seed, 1)), new(enginetest.Shelf)
 		budget := []int64{1 << 8, 1 << 14, 1 << 24}[random.IntN(3)]
 		known := map[engine.Key]bool{}
-		for _, p := range []*plan.Plan{amended(p, random), p} {
+		for _, p := range []*plan.Plan{amended(p, random), p, amended(p, random)} {
 			p, err := p.Validated()
 			if err != nil || people.Check(p) != nil {
 				continue
@@ -134,5 +142,22 @@ func TestAMovedDateAfterTheStormsCastsNobody(t *testing.T) {
 	got, casts := apart(t, moved, job.Phases()-1, shelf)
 	if diff := cmp.Diff(rehearse(t, moved).phases[job.Phases()-1:], got.phases); diff != "" || casts > 0 {
 		t.Errorf("it had %d casts (-fresh +reused):\n%s", casts, diff)
+	}
+}
+
+// The phase before a moved step has another key, and here it holds both storms and the calms between them.
+func TestAMovedStepSparesTheStormsBeforeIt(t *testing.T) {
+	t.Parallel()
+	p, people := twoStorms(500).Load(t)
+	first := watch(t, newJob(p, people, 1))
+	for _, by := range []int64{input.Hour, -input.Day} {
+		other, calm := *p, p.StepIndex("calm")
+		other.Steps = slices.Clone(p.Steps)
+		other.Steps[calm].At += by
+		moved := newJob(must.Have(other.Validated()), people, 1)
+		got := watch(t, moved, first.shelf.History()...)
+		if diff := cmp.Diff(rehearse(t, moved).phases, got.phases); diff != "" || len(got.casts) > 0 || !got.dropped() {
+			t.Errorf("moved by %d s, it had the casts %v (-fresh +reused):\n%s", by, got.casts, diff)
+		}
 	}
 }

@@ -20,7 +20,7 @@ const betweenLooks = 8 * input.Day
 const worthRecasting, worthDismissing = 2500, 600
 
 // nextLook returns the next second at which to look for a calm, or else the phase's end.
-func (h *holding) nextLook(phase keyset.Span) int64 {
+func (h *holding) nextLook(phase keyset.Span, maySettle func(at int64) bool) int64 {
 	p, t := h.play, h.Job.root.Timeline
 	if h.Resting {
 		return p.Reached
@@ -31,7 +31,7 @@ func (h *holding) nextLook(phase keyset.Span) int64 {
 		if census.Fetches(t, keyset.Span{From: at, To: phase.To}) < worth {
 			break
 		}
-		if p.Shares.MaySettle(at, p.Reached) {
+		if maySettle(at) {
 			return at
 		}
 	}

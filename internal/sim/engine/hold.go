@@ -19,7 +19,7 @@ func (r *Rehearsal) hold(
 	}
 	keys := r.Job.legKeys(p)
 	kept := r.Job.furthered(&Play{ShortFrom: p.ShortFrom, Hopeless: p.Hopeless}, fetch[leg](ctx, r.Shelf, keys...))
-	p = r.Job.furthered(p, kept.Legs)
+	p = r.onTrail(ctx, r.Job.furthered(p, kept.Legs), keys)
 	shelved := kept.finished()
 	shelve := func(p *Play) {
 		for phase := shelved; phase < len(p.Legs); phase++ {
@@ -35,6 +35,7 @@ func (r *Rehearsal) hold(
 	})
 	if err == nil {
 		shelve(p)
+		r.leaveTrails(p, keys)
 	}
 	return p, err
 }

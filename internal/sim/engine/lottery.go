@@ -40,11 +40,19 @@ type holding struct {
 	ended   bool
 	play    *play.Play
 	company Company
+
+	tracker tracker
+	// stretches holds those so far. The last is still growing, unless the play has stopped there.
+	stretches []stretch
+	stopped   bool
 }
 
 func (h *holding) run(ctx context.Context) (*Play, error) {
 	defer h.endPlay()
 	if err := h.resume(); err != nil {
+		return nil, err
+	}
+	if err := h.findTrail(); err != nil {
 		return nil, err
 	}
 	for h.Phase < h.order.phases() && !h.ended {
@@ -58,30 +66,36 @@ func (h *holding) run(ctx context.Context) (*Play, error) {
 		}
 		h.Phase++
 	}
-	return h.with(h.legs), nil
+	p := h.with(h.legs)
+	p.Stretches = h.stretches
+	return p, nil
 }
 
 // resume goes to where the order stands.
 func (h *holding) resume() error {
-	h.midway = midway{Phase: load.Past, Budget: h.Job.budget}
+	h.midway, h.stopped = midway{Phase: load.Past, Budget: h.Job.budget}, true
 	if legs := h.order.Legs; len(legs) > 0 {
 		h.midway = *legs[len(legs)-1].Next
 	}
 	if h.midway.Play == nil {
 		return nil
 	}
-	soFar := h.Job.outcome(h.order).Shares[:len(h.order.Legs)]
+	return h.takeUp(h.midway.Play, h.Job.outcome(h.order).Shares[:len(h.order.Legs)])
+}
+
+// takeUp goes on from a saved play, with its shares so far.
+func (h *holding) takeUp(saved *play.Saved, soFar []Shares) error {
 	shares, err := load.Decode(h.Job.schedule.Under(h.order.Terms), soFar...)
 	if err == nil {
 		shares.Lottery = h.order.Lottery
-		h.play = play.Resume(h.newStage(), h.midway.Play, shares)
+		h.play = play.Resume(h.newStage(), saved, shares)
 	}
 	return err
 }
 
 func (h *holding) with(legs []leg) *Play {
 	p := *h.order
-	p.Legs = legs
+	p.Legs, p.Trail = legs, nil
 	return &p
 }
 
@@ -171,18 +185,27 @@ func (h *holding) playPhase(ctx context.Context) error {
 			return err
 		}
 	}
+	h.stop()
 	return nil
 }
 
 func (h *holding) advance(ctx context.Context, phase keyset.Span) error {
-	if stop := h.nextLook(phase); stop > h.play.Reached {
-		return h.play.Advance(ctx, stop, h.Budget)
+	p := h.play
+	stop := h.nextLook(phase, func(at int64) bool { return p.Shares.MaySettle(at, p.Reached) })
+	if stop <= p.Reached {
+		h.stop()
+		return h.passCalm(ctx, phase)
 	}
-	return h.passCalm(ctx, phase)
+	defer h.noteStretch(p.Reached)
+	if followed, err := h.follow(phase); followed {
+		return err
+	}
+	return p.Advance(ctx, stop, h.Budget)
 }
 
 // review ends a play whose budget has run out, or gives it more.
 func (h *holding) review(ctx context.Context) (err error) {
+	h.stop()
 	phase := max(h.Phase, 0)
 	h.ended = h.Job.plan.Limits == nil || h.order.Hopeless <= phase
 	if !h.ended {

@@ -30,6 +30,9 @@ type Play struct {
 	Cramped bool
 	// Legs holds the phases so far. Only the last can be unfinished.
 	Legs []leg
+	// Trail, unless nil, spares the next phase some work. Stretches holds what a Conduct has played, once that is over.
+	Trail     *trail
+	Stretches []stretch
 }
 
 // A leg is how a lottery went in one phase. The first takes in the past.

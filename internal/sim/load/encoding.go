@@ -89,6 +89,20 @@ func Decode(schedule *Schedule, phases ...[]byte) (*Shares, error) {
 	return s, nil
 }
 
+// DecodeEndingAt is Decode for shares whose last phase had another end. Nothing is dropped from there on.
+func DecodeEndingAt(schedule *Schedule, end int64, phases ...[]byte) (*Shares, error) {
+	other := *schedule
+	other.Timeline = new(*schedule.Timeline)
+	other.Phases = slices.Clone(schedule.Phases)
+	other.Phases[len(phases)-1].To = end
+	s, err := Decode(&other, phases...)
+	if err == nil {
+		s.Schedule = schedule
+		s.endPlay(min(s.PlayedUntil, end))
+	}
+	return s, err
+}
+
 func (s *Shares) decode(span keyset.Span, sites int, in varint.Reader[[]byte]) (ok bool) {
 	if in.Byte() != sharesFormat {
 		return false

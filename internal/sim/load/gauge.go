@@ -93,6 +93,20 @@ func NewGauge(s *Schedule, site int, resolvers, grain int64) *Gauge {
 	}
 }
 
+// Restore gives it another's readings. Their last phase may have had another end, and other phases after it.
+func (g *Gauge) Restore(r Readings) {
+	copy(g.Meters, r.Clone())
+	for number, phase := range g.schedule.Phases {
+		for transport := range keyset.Transports {
+			if m := &g.Meters[1+number][transport]; m.Days != nil {
+				m.Days = append(m.Days, daysOf(phase.Span)...)[:len(daysOf(phase.Span))]
+			}
+		}
+	}
+}
+
+func daysOf(span keyset.Span) []day { return make([]day, (span.To-span.From+input.Day-1)/input.Day) }
+
 // fewestInBurst is by how many tries, of those that are counted, a burst must exceed thrice the steady load.
 const fewestInBurst = 16
 
@@ -122,7 +136,7 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 			steady := g.resolvers * g.regime.Share / draw.Billion * 2 / max(s.Sets[s.SetAt(now)].TTL, 1)
 			m.Usual, m.PeakAt = Rate(3*steady+fewestInBurst*g.grain)*PerSecond, now
 			m.Threshold = g.threshold(transport, floods.Lanes(All)[transport])
-			m.Days = make([]day, (span.To-span.From+input.Day-1)/input.Day)
+			m.Days = daysOf(span)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Play struct {
 	Progress
 	// Rounds and Flips count the exchanges with the cast, and the actors that it has played again.
 	Rounds, Flips int
+	// From Stirred on, no query has been lost and no event counted. How late it is depends on the exchanges.
+	Stirred int64
 
 	sites []*site
 	// Seconds before the frontier are final. The troupes have told of all before complete, unless afresh is set.
@@ -72,7 +74,7 @@ type Progress struct {
 // New begins one at a second. No query may have been dropped before that.
 func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p := &Play{
-		Stage: stage, Shares: load.NewShares(stage.Schedule), Progress: Progress{Reached: from},
+		Stage: stage, Shares: load.NewShares(stage.Schedule), Progress: Progress{Reached: from}, Stirred: from,
 		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
 		ration: troupe.MostRation,
 	}
@@ -246,6 +248,9 @@ func (p *Play) settle(until, budget int64, build func()) {
 	many := p.Events-before > worthSharing
 	for _, s := range p.sites {
 		s.findFinal(span)
+		if len(s.final) > 0 || p.Events > before || p.Unpaid > 0 {
+			p.Stirred = span.To
+		}
 	}
 	parallel.ForIf(many, 1+len(p.sites), func(i int) {
 		if i == 0 {

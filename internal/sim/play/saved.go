@@ -26,7 +26,7 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 		p.Shares.Revise(r)
 	}
 	for _, s := range p.sites {
-		copy(s.gauge.Meters, saved.Gauges[s.number].Clone()) // It may have been saved with other later phases.
+		s.gauge.Restore(saved.Gauges[s.number])
 		s.dropped = s.gauge.Dropped()
 		// The frontier's page may have shares to correct, and its earlier drops bear on its events.
 		s.pageAt(s.first).watched = true
