@@ -70,7 +70,7 @@ func (d *drawing) resized() bool {
 }
 
 // rewind gives a candidate's behaviour its first settings, and returns the changes in order.
-func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []life.Change) {
+func (d *drawing) rewind(b *Behaviour, candidate int, v *course) (changes []life.Change) {
 	list := d.field(value.SettingsBefore)
 	if list.count == 0 {
 		return nil

@@ -30,8 +30,8 @@ type Difference struct {
 	Stakes
 	// TakenBack is set if some resolver's evidence is gone, or has an earlier date than it had.
 	TakenBack bool
-	// Profiles and Mends are set if those differ.
-	Profiles, Mends bool
+	// Profiles and Promises are set if those differ.
+	Profiles, Promises bool
 	// NotRoutine names the fields in which some who stay differ by more than facts.World.NotRoutine passes.
 	NotRoutine []string
 	// Caches is set if a newcomer is somebody's cache, or a cache is in another group.
@@ -47,7 +47,7 @@ type Difference struct {
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
 func (d Difference) OnlyObserved() bool {
-	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Mends
+	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Promises
 }
 
 const (
@@ -68,7 +68,7 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 	parts, err := compare(ctx, earlier, later)
 	d := Difference{
 		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
-		Mends:    !reflect.DeepEqual(earlier.manifest.Mends, later.manifest.Mends),
+		Promises: !reflect.DeepEqual(earlier.manifest.Promises, later.manifest.Promises),
 	}
 	for _, part := range parts {
 		d.add(part)

@@ -41,10 +41,11 @@ func deltaOfFacts(earlier, later *Roster) *Delta {
 // NewDelta takes two rosters of one plan and seed. It returns nil unless only rows can differ, and only by updates.
 func NewDelta(earlier, later *Roster) *Delta {
 	m := later.manifest
-	if len(m.Inventory) == 0 || !m.Revises(earlier.manifest) || !reflect.DeepEqual(m.Mends, earlier.manifest.Mends) {
+	if len(m.Inventory) == 0 || !m.Revises(earlier.manifest) ||
+		!reflect.DeepEqual(m.Promises, earlier.manifest.Promises) {
 		return nil
 	}
-	for owner := range later.mendsOf { // One that is drawn among a group's members depends on their number.
+	for owner := range later.promisesOf { // One that is drawn among a group's members depends on their number.
 		if group, _ := splitID(owner); earlier.sizeOf(group) != later.sizeOf(group) {
 			return nil
 		}

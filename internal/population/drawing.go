@@ -73,11 +73,11 @@ func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
 func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
 
 func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
-	versions, _ := d.versions()
+	courses, _ := d.courses()
 	retimed := d.retimed()
 	add := func(candidate *drawing) {
-		for i := range versions {
-			v, as := &versions[i], *candidate
+		for i := range courses {
+			v, as := &courses[i], *candidate
 			var earlier recipe
 			if r.Changing {
 				earlier = v.over(*as.recipe)
@@ -88,12 +88,12 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			}
 			b := r.AddBehaviour()
 			as.settings(b)
-			b.Earlier, b.Bounds = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{}), v.risk
+			b.Earlier, b.Bounds = r.Changing && (v.setup != courses[0].setup || v.risk != keyset.Span{}), v.risk
 			b.Retimed = retimed
 			if withSchedules {
 				as.schedules(b)
 			} else {
-				b.Installs = b.Installs[:0] // A mend may add to them.
+				b.Installs = b.Installs[:0] // A promise may add to them.
 			}
 		}
 	}

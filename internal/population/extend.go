@@ -103,16 +103,16 @@ func (r *Roster) isAmbiguous(name string) bool {
 	return isResolver && isGroup && (r.groups[g].size > 1 || r.groups[g].member(0) != index)
 }
 
-// RepeatedBy reports whether an extension adds nothing but mends that the roster has, in the same order, and that
+// RepeatedBy reports whether an extension adds nothing but promises that the roster has, in the same order, and that
 // can postpone none of their owners' later ones. Nothing else comes of such copies.
-// Mends have no names, so Extend cannot refuse them as it does a repeat of anything else.
+// Promises have no names, so Extend cannot refuse them as it does a repeat of anything else.
 func (r *Roster) RepeatedBy(extended *Manifest) bool {
-	known := r.manifest.Mends
-	added := extended.Mends[len(known):]
+	known := r.manifest.Promises
+	added := extended.Promises[len(known):]
 	if extended.Items() != r.manifest.Items()+len(added) {
 		return false
 	}
-	same := func(a, b Mend) bool { return a.partOf(b) && b.partOf(a) }
+	same := func(a, b Promise) bool { return a.partOf(b) && b.partOf(a) }
 	for to := len(known); to >= len(added); to-- {
 		if from := to - len(added); slices.EqualFunc(known[from:to], added, same) {
 			return !r.wouldPostpone(from, to)
@@ -121,12 +121,12 @@ func (r *Roster) RepeatedBy(extended *Manifest) bool {
 	return false
 }
 
-// wouldPostpone reports whether any in a range of the mends may name a later date than its owner's next ones.
+// wouldPostpone reports whether any in a range of the promises may name a later date than its owner's next ones.
 func (r *Roster) wouldPostpone(from, to int) bool {
-	known := r.manifest.Mends
+	known := r.manifest.Promises
 	for i := from; i < to; i++ {
 		for k := to; k < len(known); k++ {
-			if known[i].meets(known[k]) && r.latest(&r.mends[i]) > r.earliest(&r.mends[k]) {
+			if known[i].meets(known[k]) && r.latest(&r.promises[i]) > r.earliest(&r.promises[k]) {
 				return true
 			}
 		}
@@ -134,8 +134,8 @@ func (r *Roster) wouldPostpone(from, to int) bool {
 	return false
 }
 
-// latest returns about the last date that a mend may name, or the plan's start if that is later.
-func (r *Roster) latest(m *boundMend) (last int64) {
+// latest returns about the last date that a promise may name, or the plan's start if that is later.
+func (r *Roster) latest(m *boundPromise) (last int64) {
 	p := r.program
 	if m.terms != 0 {
 		last = p.most(p.terms[m.terms].first + termFrom)
@@ -144,9 +144,9 @@ func (r *Roster) latest(m *boundMend) (last int64) {
 	return last
 }
 
-// Items counts the resolvers, profiles and mends. Every extension raises it.
+// Items counts the resolvers, profiles and promises. Every extension raises it.
 func (m *Manifest) Items() int {
-	items := len(m.Profiles) + len(m.Mends)
+	items := len(m.Profiles) + len(m.Promises)
 	for _, g := range m.Groups {
 		items += g.Count + g.Rows
 	}
@@ -157,7 +157,7 @@ func (m *Manifest) Items() int {
 func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...).within(ctx)
 	to.files, to.storedGroups = []string{storedName}, r.groupNames
-	to.Manifest.Mends, to.Manifest.BlurredUntil = slices.Clone(r.manifest.Mends), r.manifest.BlurredUntil
+	to.Manifest.Promises, to.Manifest.BlurredUntil = slices.Clone(r.manifest.Promises), r.manifest.BlurredUntil
 	for _, p := range r.manifest.Profiles {
 		to.profiles[p.Name] = &writtenProfile{CustomProfile: p, file: storedName}
 	}

@@ -29,7 +29,7 @@ type writtenProfile struct {
 	line int
 }
 
-// readGroups reads a YAML or JSON file of groups, profiles and mends.
+// readGroups reads a YAML or JSON file of groups, profiles and promises.
 func (r *reader) readGroups(file string, data []byte) error {
 	doc := input.Load(file, data)
 	top := doc.Root().Fields("groups", "profiles", "mends", "inventories", "include")
@@ -47,7 +47,7 @@ func (r *reader) readGroups(file string, data []byte) error {
 		r.groups[g.Name] = g
 	}
 	for _, v := range top.Get("mends").List() {
-		r.readMend(v)
+		r.readPromise(v)
 	}
 	for _, v := range top.Get("inventories").List() {
 		if !inventory.IsNamed(v.Text()) {

@@ -55,8 +55,8 @@ type Manifest struct {
 	BlurredUntil *int64 `json:"blurred_until,omitempty"`
 	// DerivedUnder is the hash of the rules and the parts of the plan for which its chunks' Derived holds.
 	DerivedUnder store.Hash `json:"derived_under,omitzero"`
-	// Mends alone keeps the order in which it was written, since a later one wins.
-	Mends []Mend `json:"mends,omitempty"`
+	// Promises alone keeps the order in which it was written, since a later one wins.
+	Promises []Promise `json:"mends,omitempty"`
 }
 
 // CustomProfile is software that the population defines.

@@ -48,10 +48,10 @@ func (r *Roster) beginBy(firstDate int64) (err error) {
 }
 
 // mayLackOldKeys reports whether a working resolver may not have learned a key in the year after which that otherwise
-// counts as always published. Its hold-down may be long, or it may have had a fault all that time which a mend cures.
+// counts as always published. Its hold-down may be long, or a promise may end a fault that it had all that time.
 func (r *Roster) mayLackOldKeys() bool {
 	return slices.ContainsFunc(r.profiles, func(p *profile.Profile) bool { return p.AddHoldDown > input.Year/4 }) ||
-		slices.ContainsFunc(r.manifest.Mends, func(m Mend) bool { return len(m.Fields) > 0 })
+		slices.ContainsFunc(r.manifest.Promises, func(m Promise) bool { return len(m.Fields) > 0 })
 }
 
 // firstDate returns the earliest time that any seed can draw for the population, apart from its derived rows.
@@ -61,9 +61,9 @@ func (r *Roster) firstDate() (int64, error) {
 	for _, g := range m.Groups {
 		all.AddCells(g.Fields)
 	}
-	for _, mend := range m.Mends {
-		all.AddCells(mend.Fields)
-		all.Add(value.MendTerms, string(mend.Terms))
+	for _, promise := range m.Promises {
+		all.AddCells(promise.Fields)
+		all.Add(value.PromiseTerms, string(promise.Terms))
 	}
 	var untold []int
 	for i, c := range m.Inventory {

@@ -11,25 +11,25 @@ type Pledge struct {
 	SeenAt int64
 }
 
-// HasMends reports whether any owner has promised anything.
-func (r *Roster) HasMends() bool { return len(r.mends) > 0 }
+// HasPromises reports whether any owner has promised anything.
+func (r *Roster) HasPromises() bool { return len(r.promises) > 0 }
 
 // Pledge returns that of a resolver, and whether any promise takes it in. It draws the resolver into room.
 func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
-	if !s.roster.HasMends() { // Then a Listing will do, which has nothing to draw from.
+	if !s.roster.HasPromises() { // Then a Listing will do, which has nothing to draw from.
 		return p, false
 	}
 	d := s.drawing(i, s.Key(i))
-	mends := s.mendsFor(i, d.key)
-	if mends == 0 {
+	named := s.promisesFor(i, d.key)
+	if named == 0 {
 		return p, false
 	}
-	var few [4]promise
-	promises, seenAt := s.promises(few[:0], mends, d.key), d.observedAt(room)
+	var few [4]drawnPromise
+	promises, seenAt := s.drawPromises(few[:0], named, d.key), d.observedAt(room)
 	for k := range room.Behaviours {
 		seenAt = max(seenAt, room.Behaviours[k].LastSeen())
 	}
-	p = Pledge{Due: s.mend(&d, room, mends), SeenAt: keyset.Never}
+	p = Pledge{Due: s.keepPromises(&d, room, named), SeenAt: keyset.Never}
 	if len(promises) > 0 && seenAt > promises[0].from {
 		p.SeenAt = seenAt
 	}

@@ -2,223 +2,170 @@ package population
 
 import (
 	"bytes"
-	"context"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/value"
-	"halvard.example/rollcall/keyset"
 )
 
-// Promised reports whether a mend changes any resolver, so that a rehearsal takes something on trust.
-// A mend that a later observation outranks changes none.
-func (r *Roster) Promised() (bool, error) {
-	if len(r.mends) == 0 {
-		return false, nil
-	}
-	var found atomic.Bool
-	err := parallel.Try(r.Shards(), func(i int) error {
-		if found.Load() {
-			return nil
-		}
-		s, err := r.Shard(i)
-		if err == nil && s.promised() {
-			found.Store(true)
-		}
-		return err
-	})
-	return found.Load(), err
+// MaxPromises bounds the work of drawing one resolver.
+const MaxPromises = 64
+
+// A Promise is what some owners promise to do to their resolvers, whatever their group and candidates.
+type Promise struct {
+	// Owners is sorted. A resolver without an owner goes by the name of its group.
+	Owners []string `json:"owners"`
+	// Fields is encoded as a Group's is.
+	Fields []byte `json:"fields"`
+	// Terms is an encoded record of value.PromiseTerms, or empty if none of them is given.
+	Terms []byte `json:"terms,omitempty"`
 }
 
-func (s *Shard) promised() bool {
-	var drawn Resolver
-	for i := range s.Len() {
-		d := s.drawing(i, s.Key(i))
-		mends := s.mendsFor(i, d.key)
-		if mends == 0 {
-			continue
-		}
-		d.settingsOf(&drawn)
-		if s.mend(&d, &drawn, mends) != keyset.Never {
-			return true
-		}
+const termFrom, termAddKeys, termShare, termSpread = 0, 1, 2, 3
+
+// promisable lists, in order, the fields of a resolver that a promise may give.
+// All but two are settings: see Behaviour.Set.
+var promisable = slices.Sorted(slices.Values([]int{
+	value.Anchors, value.Installs, value.RepairAfter, value.Validation, value.State,
+	value.ClockOffset, value.ClockDrift, value.TCP, value.Fragments, value.Loss,
+}))
+
+// readPromise reads one item of a file's promises.
+func (r *reader) readPromise(v input.Value) {
+	known := append([]string{"owners"}, value.NamesOf(value.PromiseTerms.Fields)...)
+	for _, f := range promisable {
+		known = append(known, value.FieldNames[f])
 	}
-	return false
+	fields := v.Fields(known...)
+	var owners []string
+	for _, owner := range fields.Need("owners").List() {
+		owners = append(owners, owner.Text())
+	}
+	m, err := encodePromise(r.encoder, owners, func(name string) value.Node { return value.FromYAML(fields.Get(name)) })
+	if err != nil {
+		v.Check(err.At(v.File(), err.Line))
+	}
+	r.Manifest.Promises = append(r.Manifest.Promises, m)
+	if len(r.Manifest.Promises) > MaxPromises {
+		v.Failf("there are over %d mends", MaxPromises).WithFix("list the owners that do the same in one")
+	}
 }
 
-// LastObserved returns the latest date of anybody's evidence, or keyset.Always if none has one.
-// It reads the rows only once, and Verify then need not.
-func (r *Roster) LastObserved() (int64, error) {
-	if known := r.lastObserved.Load(); known != nil {
-		return *known, nil
-	}
-	generated := r.GeneratedShards()
-	dates := slices.Repeat([]int64{keyset.Always}, 1+generated+len(r.manifest.Inventory))
-	err := parallel.Try(len(dates)-1, func(part int) (err error) {
-		var s *Shard
-		if part < generated {
-			s, err = r.Shard(part)
-		} else {
-			s, err = r.checkedChunk(part - generated)
+// encodePromise encodes the values that written finds by name.
+func encodePromise(e *value.Encoder, owners []string, written func(name string) value.Node) (Promise, *fault.Error) {
+	m := Promise{Owners: slices.Compact(slices.Sorted(slices.Values(owners)))}
+	e.Out = nil
+	for _, f := range promisable {
+		if err := e.Cell(f, new(written(value.FieldNames[f]))); err != nil {
+			return m, err
 		}
-		var drawn Resolver
-		for i := 0; err == nil && i < s.Len(); i++ {
-			dates[part] = max(dates[part], s.datedAt(i, &drawn))
-		}
-		return err
-	})
-	last := slices.Max(dates)
-	if err == nil {
-		r.lastObserved.Store(&last)
 	}
-	return last, err
+	m.Fields, e.Out = e.Out, nil
+	terms := value.Node{Shape: value.Mapping}
+	for _, name := range value.NamesOf(value.PromiseTerms.Fields) {
+		if written := written(name); written.Shape != value.Null {
+			written.Name = name
+			terms.Children = append(terms.Children, written)
+		}
+	}
+	if len(terms.Children) == 0 {
+		return m, nil
+	}
+	err := e.Value(&terms, value.PromiseTerms)
+	m.Terms, e.Out = e.Out, nil
+	return m, err
 }
 
-// observedAt draws a resolver's settings into room, and returns the date of its evidence or keyset.Always.
-func (d *drawing) observedAt(room *Resolver) int64 {
-	at := d.fieldOr(value.ObservedAt, keyset.Always) // An opaque resolver may have a date and no behaviour.
-	d.settingsOf(room)
-	for i := range room.Behaviours {
-		if b := &room.Behaviours[i]; b.Observed {
-			at = max(at, b.ObservedAt)
+// WithPromise returns the manifest with one more promise. The values of fields are written as in a file.
+func (m *Manifest) WithPromise(owners []string, fields map[string]string) (*Manifest, error) {
+	written := map[string]value.Node{}
+	for name, text := range fields {
+		value, err := new(value.FlowReader).Read(text)
+		if err != nil {
+			return nil, err
 		}
-		for _, learned := range room.Behaviours[i].Learned {
-			at = max(at, learned.PendingSince) // It dates the evidence also if it is before the plan's start.
-		}
+		written[name] = value
 	}
-	return at
+	promise, err := encodePromise(value.NewEncoder(), owners, func(name string) value.Node { return written[name] })
+	if err != nil {
+		return nil, err
+	}
+	extended := *m
+	extended.Promises = append(slices.Clip(m.Promises), promise)
+	return &extended, nil
 }
 
-// CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners,
-// and as often.
-func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
-	for i, m := range r.manifest.Mends {
-		if r.earliest(&r.mends[i]) < present && m.copiesIn(r.manifest.Mends[:i+1]) > m.copiesIn(known.Mends) {
-			date := input.FormatDate(time.Unix(r.start+present, 0).UTC())
-			return fault.BadInputf("mend %d would act before %s, which has passed", i+1, date).
-				WithFix("give it `from: %s` or later; enter what is already done as rows with `observed_at`", date)
+// A boundPromise is a Promise whose values are in the roster's program.
+type boundPromise struct {
+	fields []int
+	cells  value.Row
+	recipe recipe
+	terms  ref
+	// copies has a bit for each promise up to this one that says the same.
+	copies uint64
+}
+
+func (r *Roster) bindPromises(b *binder) error {
+	if len(r.manifest.Promises) > MaxPromises {
+		return value.Damaged()
+	}
+	r.promisesOf = map[string]uint64{}
+	for i, m := range r.manifest.Promises {
+		bound, err := b.promise(m)
+		if err != nil {
+			return fault.BadInputf("mend %d: %w", i+1, err)
+		}
+		for k, other := range r.manifest.Promises[:i+1] {
+			if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {
+				bound.copies |= 1 << k
+			}
+		}
+		r.promises = append(r.promises, bound)
+		for _, owner := range m.Owners {
+			r.promisesOf[norm.NFC.String(owner)] |= 1 << i
 		}
 	}
 	return nil
 }
 
-// partOf reports whether another mend promises the same, for these owners at least.
-func (m Mend) partOf(other Mend) bool { return len(m.without(other).Owners) == 0 }
-
-func (m Mend) copiesIn(mends []Mend) int {
-	return len(mends) - len(slices.DeleteFunc(slices.Clone(mends), m.partOf))
-}
-
-// meets reports whether two mends have an owner in common.
-func (m Mend) meets(other Mend) bool { return len(m.ownersBeside(other)) < len(m.Owners) }
-
-// without leaves out the owners for whom another mend promises the same.
-func (m Mend) without(other Mend) Mend {
-	if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {
-		m.Owners = m.ownersBeside(other)
-	}
-	return m
-}
-
-func (m Mend) ownersBeside(other Mend) []string {
-	named := map[string]bool{}
-	for _, owner := range other.Owners {
-		named[norm.NFC.String(owner)] = true
-	}
-	return slices.DeleteFunc(slices.Clone(m.Owners), func(o string) bool { return named[norm.NFC.String(o)] })
-}
-
-// withoutPromises returns the roster without the mends of a file, for the owners that it names.
-func (r *Roster) withoutPromises(ctx context.Context, source Source) (*Roster, error) {
-	file := newReader(source).within(ctx)
-	if err := file.readAll(); err != nil {
-		return nil, err
-	}
-	if len(file.Manifest.Mends) == 0 {
-		return nil, fault.BadInputf("the file has no promise to retract").At(source.Name, 0).
-			WithFix("give the file with the mends, or an inventory in CSV or JSON Lines")
-	}
-	m := *r.manifest
-	m.Mends = slices.Clone(m.Mends)
-	for n, retracted := range file.Manifest.Mends {
-		unknown := retracted
-		for i, known := range r.manifest.Mends {
-			m.Mends[i], unknown = m.Mends[i].without(retracted), unknown.without(known)
+func (b *binder) promise(m Promise) (bound boundPromise, err *fault.Error) {
+	for f, stored := range value.Cells(string(m.Fields)) {
+		if !slices.Contains(promisable, f) {
+			return bound, value.Damaged()
 		}
-		if len(unknown.Owners) > 0 {
-			owner := input.Quote(unknown.Owners[0])
-			return nil, fault.BadInputf("mend %d: the run has no such promise of %s", n+1, owner).
-				At(source.Name, 0).WithFix("give it as it was entered, unless it has been retracted already")
+		cell, flaw := b.cell(f, stored)
+		if flaw != nil {
+			return bound, value.Within(value.FieldNames[f], flaw.err)
 		}
+		bound.cells[f] = stored
+		bound.recipe[f], bound.fields = cell, append(bound.fields, f)
 	}
-	m.Mends = slices.DeleteFunc(m.Mends, func(left Mend) bool { return len(left.Owners) == 0 })
-	if len(m.Mends) == 0 {
-		m.Mends = nil // Manifests are compared with those that were decoded.
+	if len(m.Terms) == 0 {
+		return bound, nil
 	}
-	fewer := &Population{Manifest: &m}
-	if r.unsaved != nil {
-		fewer.Chunks = r.unsaved.Chunks
+	b.in, bound.terms = value.CursorAt(string(m.Terms)), b.reserve(1)
+	terms := b.value(value.PromiseTerms, 0)
+	b.terms[bound.terms] = terms
+	if b.err == nil && (!b.in.Done() || terms.op != value.OpRecord) {
+		return bound, value.Damaged()
 	}
-	return r.with(fewer)
+	return bound, b.err
 }
 
-// slip takes from a promise whatever one that was written after it, and is drawn by d, promises from a later date.
-// An owner who names a new date for the same thing has not kept the old one, also for a resolver that the new share
-// leaves out. But a mend for a larger share is a second stage.
-func (p *promise) slip(next *promise, d *drawing) {
-	if next.share > p.share {
-		return
-	}
-	postpone := func(anchors keyset.Keys, to int64) {
-		p.images = p.images && (p.values.Anchors != anchors || to <= p.from)
-		p.values.Installs = slices.DeleteFunc(p.values.Installs, func(old Install) bool {
-			return old.Anchors == anchors && to > max(old.At, p.from)
-		})
-	}
-	if next.images {
-		postpone(next.values.Anchors, next.from)
-	}
-	list := d.field(value.Installs)
-	for i := range int(list.count) {
-		if entry := d.child(list, i); entry.given() {
-			install := d.install(entry)
-			postpone(install.Anchors, max(install.At, next.from))
-		}
-	}
-	if next.from <= p.from {
-		return
-	}
-	p.keys &^= next.keys
-	p.spreads = p.spreads && !next.spreads
-	isRepeated := func(f int) bool { return p.cells[f] == next.cells[f] }
-	if slices.ContainsFunc(p.fields, isRepeated) {
-		left := *p.boundMend
-		left.fields = slices.DeleteFunc(slices.Clone(p.fields), isRepeated)
-		p.boundMend = &left
-	}
-}
+// Contact returns the name by which a promise knows a resolver: its owner or, if it has none, its group.
+func (s *Shard) Contact(i int) string { return string(s.appendContact(nil, i, s.Key(i))) }
 
-// earliest returns the first second in which a mend may act.
-func (r *Roster) earliest(m *boundMend) int64 {
-	p, from := r.program, keyset.Always
-	onlyInstalls := slices.Equal(m.fields, []int{value.Installs})
-	if m.terms != 0 {
-		terms := p.terms[m.terms].first
-		from = p.least(terms+termFrom, keyset.Always)
-		onlyInstalls = onlyInstalls && max(p.terms[terms+termAddKeys].op, p.terms[terms+termSpread].op) <= value.OpNull
+// Ownerless reports whether there is nobody to ask about a resolver. A generated group stands for
+// whoever runs it, but the rows of an inventory that name no owner may belong to anybody.
+func (s *Shard) Ownerless(i int) bool { return s.table != nil && s.Owner(i) == "" }
+
+func (s *Shard) appendContact(buf []byte, i int, key draw.Key) []byte {
+	if owner := s.AppendOwner(buf, i, key); len(owner) > len(buf) {
+		return owner
 	}
-	if !onlyInstalls {
-		return from
-	}
-	first := keyset.Never
-	p.items(m.recipe[value.Installs], func(install *term) {
-		first = min(first, p.least(install.first+value.InstallAt, keyset.Never))
-	})
-	return max(from, first)
+	return append(buf, norm.NFC.String(s.roster.groupNames[s.Group(i)])...)
 }

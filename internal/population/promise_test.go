@@ -113,7 +113,7 @@ func TestANewMendMayNotActInThePast(t *testing.T) {
 		"{owners: [mill], installs: [{at: 29d, anchors: [K2]}]}":                 false,
 		"{owners: [mill], installs: [{at: 31d, anchors: [K2]}], add_keys: [K2]}": false,
 	} {
-		if err := mendedClocks(mend).CheckNewMends(known, 30*day); (err == nil) != allowed {
+		if err := mendedClocks(mend).CheckNewPromises(known, 30*day); (err == nil) != allowed {
 			t.Errorf("%s: got %v", mend, err)
 		}
 	}
@@ -191,7 +191,7 @@ func TestAPromiseIsNoRepeatIfItPostponesALaterOne(t *testing.T) {
 		}
 	}
 	slipped := must.Have(combine("i.csv", clocks, "m.yaml", "mends: ["+early+late+"]")).Manifest
-	if mendedClocks(early+late+early).CheckNewMends(slipped, 30*day) == nil {
+	if mendedClocks(early+late+early).CheckNewPromises(slipped, 30*day) == nil {
 		t.Error("a date that has slipped and passed is promised again")
 	}
 }

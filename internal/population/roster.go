@@ -45,13 +45,13 @@ type Roster struct {
 	software, groupNames []string
 	profiles             []*profile.Profile
 	groups               []group
-	// program holds the recipes of groups and mends.
-	program *program
-	mends   []boundMend
+	// program holds the recipes of groups and promises.
+	program  *program
+	promises []boundPromise
 	// namedKeys holds the keys that those name.
 	namedKeys keyset.Keys
-	// mendsOf has a bit for each of an owner's mends.
-	mendsOf          map[string]uint64
+	// promisesOf has a bit for each of an owner's promises.
+	promisesOf       map[string]uint64
 	generated, total int
 	// chunkStarts holds the number of the first row of each of the inventory's chunks.
 	chunkStarts []int
@@ -146,7 +146,7 @@ func (r *Roster) prepare() error {
 	r.searched = newSearched()
 	if r.planned {
 		r.world = facts.NewWorld(facts.OutlineOf(r.timeline), r.profileNamed)
-		r.world.Promises, r.world.BlurredUntil = len(r.manifest.Mends) > 0, r.manifest.BlurredUntil
+		r.world.Promises, r.world.BlurredUntil = len(r.manifest.Promises) > 0, r.manifest.BlurredUntil
 	}
 	if err := r.findOrigin(); err != nil {
 		return err
@@ -257,7 +257,7 @@ func (r *Roster) bindGroups() error {
 			r.groups[i].recipe[f] = bound
 		}
 	}
-	err := r.bindMends(b)
+	err := r.bindPromises(b)
 	r.namedKeys = b.keys
 	return err
 }

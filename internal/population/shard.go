@@ -114,12 +114,12 @@ func (s *Shard) Index(i int) int {
 func (s *Shard) Draw(i int, r *Resolver) {
 	d := s.drawing(i, s.Key(i))
 	d.resolver(r)
-	s.applyMends(i, &d, r)
+	s.applyPromises(i, &d, r)
 }
 
 // DrawIf is Draw for a caller that needs only some resolvers, and reports whether this is one of them.
-// When wanted sees r, it has no mends, and its anchors, installs, outages and restarts may still be those of another.
-// No mend changes a resolver's software, users, upstreams or site.
+// When wanted sees r, no promise is kept yet, and its anchors, installs, outages and restarts may be another's.
+// No promise changes a resolver's software, users, upstreams or site.
 func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	d := s.drawing(i, s.Key(i))
 	d.settingsOf(r)
@@ -132,13 +132,13 @@ func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	default:
 		d.schedules(&r.Behaviours[0])
 	}
-	s.applyMends(i, &d, r)
+	s.applyPromises(i, &d, r)
 	return true
 }
 
-func (s *Shard) applyMends(i int, d *drawing, r *Resolver) {
-	if mends := s.mendsFor(i, r.Key); mends != 0 || d.recipe[value.SettingsBefore] != 0 {
-		s.mend(d, r, mends)
+func (s *Shard) applyPromises(i int, d *drawing, r *Resolver) {
+	if named := s.promisesFor(i, r.Key); named != 0 || d.recipe[value.SettingsBefore] != 0 {
+		s.keepPromises(d, r, named)
 	}
 	s.roster.meetCaches(r)
 }

@@ -56,12 +56,13 @@ func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
 		}
 		add("groups:\n")
 	}
-	for _, mend := range m.Mends {
+	for _, promise := range m.Promises {
 		item.WriteString("  - owners:\n")
-		for _, owner := range mend.Owners {
+		for _, owner := range promise.Owners {
 			fmt.Fprintf(&item, "      - %s\n", value.QuoteIfNeeded(owner))
 		}
-		if err := errors.Join(writeTerms(&item, mend.Terms), writeFields(&item, "    ", mend.Fields)); err != nil {
+		err := errors.Join(writeTerms(&item, promise.Terms), writeFields(&item, "    ", promise.Fields))
+		if err != nil {
 			return files, err
 		}
 		add("mends:\n")
@@ -82,7 +83,7 @@ func writeTerms(out *bytes.Buffer, encoded []byte) error {
 		return nil
 	}
 	in := value.CursorAt(string(encoded))
-	terms, _ := value.DecodeValue(&in, value.MendTerms, 0)
+	terms, _ := value.DecodeValue(&in, value.PromiseTerms, 0)
 	if !in.Done() {
 		return value.Damaged()
 	}
@@ -116,7 +117,7 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 // Files writes a population. The first file is all that Read needs: population.csv if there is only an inventory,
 // and otherwise population.yaml, which names inventory.csv and any groups that one file has no room for.
 func (r *Roster) Files(ctx context.Context) ([]Source, error) {
-	if r.generated == 0 && len(r.manifest.Profiles) == 0 && len(r.mends) == 0 {
+	if r.generated == 0 && len(r.manifest.Profiles) == 0 && len(r.promises) == 0 {
 		rows, err := r.writeInventory(ctx)
 		return []Source{{"population.csv", rows}}, err
 	}

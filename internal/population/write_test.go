@@ -104,7 +104,7 @@ other,boxes,isp,false,,,at 30d anchors K1
 `
 	mended := must.Have(combine("i.csv", rows, "m.yaml",
 		"mends: [{owners: [boxes, bank], tcp: true, installs: [{at: 20d, anchors: [K1, K2]}]}]"))
-	same(t, mended.Manifest, must.Have(must.Have(combine("i.csv", rows)).Manifest.Mended(
+	same(t, mended.Manifest, must.Have(must.Have(combine("i.csv", rows)).Manifest.WithPromise(
 		[]string{"bank", "boxes"}, map[string]string{"tcp": "true", "installs": "[{at: 20d, anchors: [K1, K2]}]"})))
 
 	roster := bind(testPlan(), mended)

@@ -42,7 +42,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	}
 	c.to = amend.Inputs
 	resolvers, err := difference(run.Seed)
-	if err == nil && run.Actual && resolvers.Mends {
+	if err == nil && run.Actual && resolvers.Promises {
 		err = l.checkNewMends(ctx, run, c)
 	}
 	if err != nil {
@@ -104,7 +104,7 @@ func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) er
 	if err != nil {
 		return err
 	}
-	return after.CheckNewMends(c.before.manifest, present)
+	return after.CheckNewPromises(c.before.manifest, present)
 }
 
 // ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".
@@ -201,7 +201,7 @@ func (w *wording) resolvers(run journal.Run, d population.Difference, users int6
 		strings.Join(d.Fields, ", "), display.Plural(d.Altered, "resolver"))
 	w.others.add(d.Observed > 0, "brought newer observations of %s", display.Plural(d.Observed, "resolver"))
 	w.others.add(d.Profiles, "changed the profiles")
-	w.others.add(d.Mends, "changed the mends that owners have promised")
+	w.others.add(d.Promises, "changed the mends that owners have promised")
 }
 
 func (p *phrases) limits(before, after *plan.Limits) {

@@ -35,7 +35,7 @@ func (l *Local) notRoutine(
 	parts.add(resolvers.Left > 0, "who is registered")
 	parts.add(resolvers.Caches, "the shared caches")
 	parts.add(resolvers.Profiles, "the profiles")
-	parts.add(resolvers.Mends, "the promises")
+	parts.add(resolvers.Promises, "the promises")
 	return parts, err
 }
 

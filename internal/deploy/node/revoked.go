@@ -42,12 +42,12 @@ type revocationList struct {
 	distance func() time.Duration
 
 	mu       sync.Mutex
-	reading  *reading // the latest, or nil once that has ended
+	latest   *listRead // nil once it has ended
 	underWay int
 }
 
-// A reading is one read of the list, which all who need it wait for.
-type reading struct {
+// A listRead is one read of the list, which all who need it wait for.
+type listRead struct {
 	began time.Time
 	done  chan struct{}
 	err   error
@@ -62,19 +62,19 @@ func (l *revocationList) gap() time.Duration {
 }
 
 // reread begins a read, unless one is under way that will do.
-func (l *revocationList) reread() *reading {
+func (l *revocationList) reread() *listRead {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	gap := l.gap()
-	if l.reading == nil || gap < rereadAfter && time.Since(l.reading.began) >= gap && l.underWay < mostOverlap {
-		l.reading = &reading{began: time.Now(), done: make(chan struct{})}
+	if l.latest == nil || gap < rereadAfter && time.Since(l.latest.began) >= gap && l.underWay < mostOverlap {
+		l.latest = &listRead{began: time.Now(), done: make(chan struct{})}
 		l.underWay++
-		go l.finish(l.reading)
+		go l.finish(l.latest)
 	}
-	return l.reading
+	return l.latest
 }
 
-func (l *revocationList) finish(r *reading) {
+func (l *revocationList) finish(r *listRead) {
 	defer close(r.done)
 	keys, err := l.read(context.Background())
 	if err == nil {
@@ -87,8 +87,8 @@ func (l *revocationList) finish(r *reading) {
 	if err == nil && !l.readSince(r.began) {
 		l.readAt.Store(&r.began)
 	}
-	if l.reading == r {
-		l.reading = nil
+	if l.latest == r {
+		l.latest = nil
 	}
 }
 

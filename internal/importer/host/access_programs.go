@@ -6,7 +6,7 @@ import (
 )
 
 // readAccess follows access-control, which outranks interface-action. A view that blocks the root refuses too.
-func (u *unboundReading) readAccess() *access {
+func (u *unboundDraft) readAccess() *access {
 	var server setting
 	blocking := map[string]bool{}
 	for _, c := range u.clauses {
@@ -54,7 +54,7 @@ var recursorClients = strings.Fields(
 	"127.0.0.0/8 10.0.0.0/8 100.64.0.0/10 169.254.0.0/16 192.168.0.0/16 172.16.0.0/12 ::1/128 fc00::/7 fe80::/10")
 
 // readAccess follows allow-from, or the file that outranks it. An empty list admits everybody.
-func (p *powerDNSReading) readAccess(list, file setting) *access {
+func (p *powerDNSDraft) readAccess(list, file setting) *access {
 	networks := recursorClients
 	if list.name != "" {
 		networks = splitList(strings.Join(list.args, " "))
@@ -72,7 +72,7 @@ func (p *powerDNSReading) readAccess(list, file setting) *access {
 }
 
 // networksIn returns the words of a file that has a network on each line, or a list of them in YAML.
-func (p *powerDNSReading) networksIn(onHost string) (words []string) {
+func (p *powerDNSDraft) networksIn(onHost string) (words []string) {
 	name, copied := p.locate(onHost)
 	if !copied {
 		return nil
@@ -88,7 +88,7 @@ func (p *powerDNSReading) networksIn(onHost string) (words []string) {
 }
 
 // readAccess follows the interfaces that dnsmasq answers on. Naming any switches local-service off.
-func (d *dnsmasqReading) readAccess() *access {
+func (d *dnsmasqDraft) readAccess() *access {
 	all := setting{block: d.all}
 	var interfaces []string
 	all.walk([]string{"interface"}, func(s setting) { interfaces = append(interfaces, splitList(s.arg(0))...) })
@@ -116,7 +116,7 @@ type knotView struct {
 }
 
 // addView takes view:addr(NETWORK, RULE). A rule that cannot match the root, or only sets flags, decides nothing.
-func (k *knotReading) addView(call setting, isConstant bool) {
+func (k *knotDraft) addView(call setting, isConstant bool) {
 	if len(call.block) == 0 || len(call.block[0].block) == 0 {
 		k.views = append(k.views, knotView{call.arg(0), Refused})
 		return
@@ -134,7 +134,7 @@ func (k *knotReading) addView(call setting, isConstant bool) {
 }
 
 // readViews takes those of version 6, of which the narrowest counts.
-func (k *knotReading) readViews(settings []setting) {
+func (k *knotDraft) readViews(settings []setting) {
 	setting{block: settings}.walk([]string{"views"}, func(view setting) {
 		decision := admittedIf(view.child("answer").is("", "allow"))
 		if view.child("dst-subnet").name+view.child("protocols").name != "" {
@@ -145,7 +145,7 @@ func (k *knotReading) readViews(settings []setting) {
 }
 
 // readAccess lets the first view in Lua that matches a client decide.
-func (k *knotReading) readAccess() *access {
+func (k *knotDraft) readAccess() *access {
 	views := k.views
 	rules := k.subnets.access(len(views)+len(k.subnets) > 0, func(q query) Admission {
 		for _, view := range views {

@@ -15,7 +15,7 @@ func readAlone(name string, in Surroundings, isForeign func(string) bool) (*Reso
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{Surroundings: in, folder: besideFile(name, isForeign)}
+	r := &resolverDraft{Surroundings: in, folder: besideFile(name, isForeign)}
 	defer r.folder.close()
 	main := newSource(r.folder.alone, data)
 	if strings.HasPrefix(main.text, bindJournalMark) {

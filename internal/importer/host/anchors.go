@@ -13,7 +13,7 @@ import (
 )
 
 // scan reads the root's keys from records or XML. A line of 0 means that text is the whole file.
-func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
+func (r *resolverDraft) scan(text, file string, line int) (keys []dnskey.Key) {
 	r.folder.scans++
 	if r.folder.scans > maxScans {
 		r.doubtf("it is over the limit of %d anchors or anchor files", maxScans)
@@ -38,7 +38,7 @@ func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
 }
 
 // trust adds configured anchors.
-func (r *reading) trust(keys []dnskey.Key, updates string) {
+func (r *resolverDraft) trust(keys []dnskey.Key, updates string) {
 	const mostAnchors = 256
 	if len(keys) == 0 {
 		return
@@ -62,7 +62,7 @@ func (r *reading) trust(keys []dnskey.Key, updates string) {
 }
 
 // preferDigests takes each anchor whose digest is of a type below the given one by a stronger digest, or leaves it out.
-func (r *reading) preferDigests(least uint8) {
+func (r *resolverDraft) preferDigests(least uint8) {
 	var kept []dnskey.Key
 	for _, key := range r.Anchors {
 		i := slices.IndexFunc(r.listed, func(e dnskey.Entry) bool { return e.Same(key) && e.Digest.Type >= least })
@@ -80,14 +80,14 @@ func (r *reading) preferDigests(least uint8) {
 }
 
 // passOverSHA1 does so beside a stronger digest (RFC 4509 section 3), or a whole key, which is kept as one.
-func (r *reading) passOverSHA1() {
+func (r *resolverDraft) passOverSHA1() {
 	stronger := func(e dnskey.Entry) bool { return e.PublicKey != "" || e.Digest.Type > dns.SHA1 }
 	if slices.ContainsFunc(r.listed, stronger) {
 		r.preferDigests(dns.SHA256)
 	}
 }
 
-func (r *reading) setUpdates(updates string) {
+func (r *resolverDraft) setUpdates(updates string) {
 	if r.Updates != "" && (r.Updates == Automatic) != (updates == Automatic) {
 		note(&r.anchorDoubts, "it has both static and tracked anchors for the root, which most versions refuse")
 	}
@@ -95,19 +95,19 @@ func (r *reading) setUpdates(updates string) {
 }
 
 // forgetAnchors is for a statement that replaces all that came before.
-func (r *reading) forgetAnchors() {
+func (r *resolverDraft) forgetAnchors() {
 	r.Anchors, r.BuiltIn = nil, false
 	r.Updates, r.State = "", nil
 	r.anchorDoubts = nil
 }
 
 // trustRecord adds a static anchor that a setting spells out.
-func (r *reading) trustRecord(s setting, record string) {
+func (r *resolverDraft) trustRecord(s setting, record string) {
 	r.trust(r.scan(record, s.file, s.line), Manual)
 }
 
 // trustFile adds the static anchors in the file that a setting names.
-func (r *reading) trustFile(s setting) {
+func (r *resolverDraft) trustFile(s setting) {
 	r.anchorFiles(s, noWildcards, func(file source) {
 		r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0)))
 		r.Fetched = r.Fetched || unboundState.matches(file.text)
@@ -122,7 +122,7 @@ func staticUpdates(onHost string) string {
 }
 
 // track reads a file that the program keeps up to date, which holds plain records until its first probe.
-func (r *reading) track(file source) {
+func (r *resolverDraft) track(file source) {
 	if format := stateFormatOf(file.text); format != nil {
 		r.useStates(format.read(r, file))
 	} else {
@@ -131,7 +131,7 @@ func (r *reading) track(file source) {
 }
 
 // readAnchorFile reads a file that comes without its configuration.
-func (r *reading) readAnchorFile(file source) {
+func (r *resolverDraft) readAnchorFile(file source) {
 	r.UnnamedForwarder = true
 	switch format := stateFormatOf(file.text); {
 	case format != nil:
@@ -197,7 +197,7 @@ type HeldKey struct {
 type stateFormat struct {
 	software string
 	matches  func(text string) bool
-	read     func(r *reading, file source) []*State
+	read     func(r *resolverDraft, file source) []*State
 }
 
 func stateFormatOf(text string) *stateFormat {
@@ -210,7 +210,7 @@ func stateFormatOf(text string) *stateFormat {
 }
 
 // useStates takes the state that all of a resolver's views share, with the worst of their timers.
-func (r *reading) useStates(states []*State) {
+func (r *resolverDraft) useStates(states []*State) {
 	standing := func(s *State) (tags []int) {
 		for _, key := range s.Keys {
 			tags = append(tags, int(key.Tag()))
@@ -250,7 +250,7 @@ func (s *State) takeWorst(other *State) {
 }
 
 // hold adds the key in one record of a state file.
-func (r *reading) hold(state *State, record, file string, line int, since time.Time, pending bool) {
+func (r *resolverDraft) hold(state *State, record, file string, line int, since time.Time, pending bool) {
 	for _, key := range r.scan(record, file, line) {
 		state.Keys = append(state.Keys, HeldKey{key, since, pending})
 	}

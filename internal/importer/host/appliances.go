@@ -14,7 +14,7 @@ import (
 
 // hasOnlyOPNsenseScript reports whether Unbound runs the block list that OPNsense installs anew at each start, with or
 // without a list. That answers only for addresses and aliases of listed names, and hands every other query on.
-func (u *unboundReading) hasOnlyOPNsenseScript() bool {
+func (u *unboundDraft) hasOnlyOPNsenseScript() bool {
 	var scripts []string
 	for _, c := range u.clauses {
 		for _, s := range c.block {
@@ -31,12 +31,12 @@ const piholeSettings = "pihole.toml"
 
 // isPihole reports whether the configuration is the one that Pi-hole 6 writes, for a dnsmasq that is part of its own
 // program. So neither a package nor a service of dnsmasq has a say.
-func (r *reading) isPihole() bool {
+func (r *resolverDraft) isPihole() bool {
 	return hasName(r.main, "pihole/dnsmasq.conf") || r.folder.has(path.Join(path.Dir(r.main), piholeSettings))
 }
 
 // checkPihole doubts a configuration that Pi-hole will write differently at its next start.
-func (d *dnsmasqReading) checkPihole() {
+func (d *dnsmasqDraft) checkPihole() {
 	name := path.Join(path.Dir(d.main), piholeSettings)
 	if !d.folder.has(name) {
 		return

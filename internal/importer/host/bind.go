@@ -26,7 +26,7 @@ const mostViews = 100
 
 // readBIND follows named.conf(5). Each view that recurses is a resolver of its own, and one row can
 // stand only for views that agree.
-func readBIND(r *reading, main source) {
+func readBIND(r *resolverDraft, main source) {
 	var global, options []setting
 	var views []setting
 	statements := r.withIncludes(r.parse(main, parseBraces))
@@ -58,10 +58,10 @@ func readBIND(r *reading, main source) {
 		r.doubtf("%s has both views and a zone outside them, so BIND does not start", main.name)
 	}
 	r.checkCommandLine([]string{"-c"}, "named", "bind9")
-	var first *reading
+	var first *resolverDraft
 	var recursing []string
 	for _, s := range views {
-		view := &reading{
+		view := &resolverDraft{
 			Resolver: Resolver{Software: r.Software, Version: r.Version},
 			folder:   r.folder, Surroundings: r.Surroundings, unusual: r.unusual, main: r.main, directory: r.directory,
 		}
@@ -95,7 +95,7 @@ func readBIND(r *reading, main source) {
 var bindAnchorLists = []string{"trust-anchors", "managed-keys", "trusted-keys"}
 
 // withIncludes puts the included files' statements in place, at any depth.
-func (r *reading) withIncludes(settings []setting) (whole []setting) {
+func (r *resolverDraft) withIncludes(settings []setting) (whole []setting) {
 	for _, s := range settings {
 		if s.name == "directory" {
 			r.setDirectory(s)
@@ -128,7 +128,7 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 var bindStockFiles = []string{"rndc.key", "zones.rfc1918", "named.rfc1912.zones"}
 
 // trustBINDKeys adds the initial keys of "dnssec-validation auto": those of bindkeys-file, or the built-in ones.
-func (r *reading) trustBINDKeys(s setting) {
+func (r *resolverDraft) trustBINDKeys(s setting) {
 	r.setUpdates(Automatic)
 	name, copied := r.locate(s.arg(0))
 	if s.name == "" { // Up to 9.18, this file overrides the built-in keys wherever it exists.
@@ -161,7 +161,7 @@ func (r *reading) trustBINDKeys(s setting) {
 }
 
 // bindAnchor reads `. initial-key 257 3 8 "AwEA..."` and its relatives. A trusted-keys entry has no second word.
-func (r *reading) bindAnchor(entry setting) (keys []dnskey.Key, updates string) {
+func (r *resolverDraft) bindAnchor(entry setting) (keys []dnskey.Key, updates string) {
 	if entry.name != "." || r.folder.scans > maxScans {
 		return nil, ""
 	}

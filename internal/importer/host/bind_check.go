@@ -9,15 +9,15 @@ import (
 
 // bindCheck looks in a whole configuration for what named-checkconf refuses.
 type bindCheck struct {
-	*reading
+	*resolverDraft
 	grammar
 	acls, anchorLists map[string]bool
 	hasViews          bool
 }
 
-func (r *reading) checkBIND(statements []setting) {
+func (r *resolverDraft) checkBIND(statements []setting) {
 	c := bindCheck{
-		reading: r, grammar: bindGrammar(), anchorLists: map[string]bool{},
+		resolverDraft: r, grammar: bindGrammar(), anchorLists: map[string]bool{},
 		acls:     map[string]bool{"any": true, "none": true, "localhost": true, "localnets": true},
 		hasViews: slices.Contains(names(statements), "view"),
 	}

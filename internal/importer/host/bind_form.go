@@ -78,7 +78,7 @@ func parseAddress(text string) netip.Addr {
 }
 
 // checkStatement doubts a statement unless it has a form that its place allows, and so has all that it holds.
-func (r *reading) checkStatement(place *blockKind, s setting) {
+func (r *resolverDraft) checkStatement(place *blockKind, s setting) {
 	r.matchStatement(place, s, func(kind *blockKind, block []setting) {
 		for _, inner := range block {
 			r.checkStatement(kind, inner)
@@ -87,7 +87,7 @@ func (r *reading) checkStatement(place *blockKind, s setting) {
 }
 
 // matchStatement doubts a statement unless it has a form that its place allows. Otherwise it visits each of its blocks.
-func (r *reading) matchStatement(place *blockKind, s setting, visit func(*blockKind, []setting)) {
+func (r *resolverDraft) matchStatement(place *blockKind, s setting, visit func(*blockKind, []setting)) {
 	const mostWords = 100
 	name, expected := s.name, place.formOf(s.name)
 	m := match{words: s.spelling}

@@ -26,7 +26,7 @@ const defaultView = "_default"
 
 // findBINDState looks for the state of each view, whose file lies in a directory that may be relative or empty.
 // The output of rndc comes first: it is never behind the journal, as the files can be.
-func (r *reading) findBINDState(views []string, directory string) {
+func (r *resolverDraft) findBINDState(views []string, directory string) {
 	var status []*State
 	found := ""
 	for _, name := range r.folder.matching("managed-keys*", "*status*", "rndc*.txt", "rndc*.out") {
@@ -58,7 +58,7 @@ func (r *reading) findBINDState(views []string, directory string) {
 }
 
 // bindStateFiles opens the files that a view would keep its state in. Some names of views are hashed.
-func (r *reading) bindStateFiles(view, directory string) (files []source) {
+func (r *resolverDraft) bindStateFiles(view, directory string) (files []source) {
 	sum := sha256.Sum256([]byte(view))
 	hash := hex.EncodeToString(sum[:])
 	usual := []string{view + ".mkeys", hash + ".mkeys", hash[:16] + ".mkeys"}
@@ -122,7 +122,7 @@ func zoneRecords(text string) (records []zoneRecord) {
 }
 
 // readBINDState reads a managed-keys.bind or *.mkeys file.
-func readBINDState(r *reading, file source) []*State {
+func readBINDState(r *resolverDraft, file source) []*State {
 	var states []*State
 	state := &State{}
 	for _, record := range zoneRecords(file.text) {
@@ -170,7 +170,7 @@ var bindStatus = stateFormat{
 }
 
 // readBINDStatus reads what `rndc managed-keys status` prints.
-func readBINDStatus(r *reading, file source) (states []*State) {
+func readBINDStatus(r *resolverDraft, file source) (states []*State) {
 	var (
 		state      *State
 		key        dnskey.Key

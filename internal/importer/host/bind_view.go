@@ -12,7 +12,7 @@ import (
 
 // bindView is what one view's settings leave to be decided together.
 type bindView struct {
-	*reading
+	*resolverDraft
 	recurses, excepted bool
 	// last holds the settings of which the innermost counts.
 	last                   map[string]setting
@@ -21,8 +21,8 @@ type bindView struct {
 }
 
 // readBINDView takes the settings from the outermost scope to the innermost, which wins.
-func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
-	v := &bindView{reading: r, recurses: true, last: map[string]setting{}, acls: map[string][]setting{}}
+func (r *resolverDraft) readBINDView(scopes ...[]setting) (recurses bool) {
+	v := &bindView{resolverDraft: r, recurses: true, last: map[string]setting{}, acls: map[string][]setting{}}
 	settings := v.table()
 	for _, scope := range scopes {
 		r.vouch(bindGrammar().harmless, "", scope, settings)

@@ -70,12 +70,12 @@ func (r *Resolver) neighbourAt(e Endpoint, all []*Resolver) *Resolver {
 }
 
 // isAskedBy reports whether any of the machine's other resolvers forwards to it.
-func (r *reading) isAskedBy(others []*reading) bool {
+func (r *resolverDraft) isAskedBy(others []*resolverDraft) bool {
 	all := []*Resolver{&r.Resolver}
 	for _, other := range others {
 		all = append(all, &other.Resolver)
 	}
-	return slices.ContainsFunc(others, func(other *reading) bool {
+	return slices.ContainsFunc(others, func(other *resolverDraft) bool {
 		return slices.ContainsFunc(other.Forwarders, func(e Endpoint) bool {
 			return other.neighbourAt(e, all) == all[0]
 		})

@@ -21,8 +21,8 @@ var dnsmasq = program{
 	read: readDnsmasq,
 }
 
-type dnsmasqReading struct {
-	*reading
+type dnsmasqDraft struct {
+	*resolverDraft
 	settings  table
 	validates bool
 	// resolvFiles name further upstreams, unless noResolv is set.
@@ -38,8 +38,8 @@ type dnsmasqReading struct {
 }
 
 // readDnsmasq follows dnsmasq(8).
-func readDnsmasq(r *reading, main source) {
-	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}}
+func readDnsmasq(r *resolverDraft, main source) {
+	d := &dnsmasqDraft{resolverDraft: r, port: DNSPort, seen: map[string]bool{}}
 	// A switch takes no value, not even "no".
 	on := func(do func()) func(setting) {
 		return func(s setting) {
@@ -115,7 +115,7 @@ func readDnsmasq(r *reading, main source) {
 // dnsmasqPadding matches what dnsmasq drops from a value, around the mark that it keeps.
 var dnsmasqPadding = regexp.MustCompile(`"| ?([=,]) ?`)
 
-func (d *dnsmasqReading) read(file source) {
+func (d *dnsmasqDraft) read(file source) {
 	if !d.seen[file.name] {
 		d.seen[file.name] = true
 		// No comment begins within quotes.
@@ -135,7 +135,7 @@ func (d *dnsmasqReading) read(file source) {
 	}
 }
 
-func (d *dnsmasqReading) checkAll() {
+func (d *dnsmasqDraft) checkAll() {
 	given := map[string]bool{}
 	for _, s := range d.all {
 		if given[s.name] && dnsmasqGrammar().has(s.name, "once") {
@@ -151,7 +151,7 @@ func (d *dnsmasqReading) checkAll() {
 }
 
 // checkPorts doubts a range of source ports that has fewer than one query may use. A zero sets no bound.
-func (d *dnsmasqReading) checkPorts() {
+func (d *dnsmasqDraft) checkPorts() {
 	const lowestUnprivileged = 1024
 	all := setting{file: d.main, block: d.all}
 	low, high := int(parsePort(all.child("min-port").arg(0))), int(parsePort(all.child("max-port").arg(0)))
@@ -165,7 +165,7 @@ func (d *dnsmasqReading) checkPorts() {
 }
 
 // readServers reads a servers-file, in which any other line is passed over.
-func (d *dnsmasqReading) readServers(file source) {
+func (d *dnsmasqDraft) readServers(file source) {
 	for _, s := range d.parse(file, parseAssignments) {
 		switch s.name {
 		case "server":
@@ -178,7 +178,7 @@ func (d *dnsmasqReading) readServers(file source) {
 }
 
 // trustAnchor reads DOMAIN,[CLASS,]TAG,ALGORITHM,DIGEST-TYPE,DIGEST.
-func (d *dnsmasqReading) trustAnchor(s setting) {
+func (d *dnsmasqDraft) trustAnchor(s setting) {
 	words := splitList(strings.ReplaceAll(s.arg(0), `"`, ""))
 	words = slices.DeleteFunc(words, func(word string) bool { return strings.EqualFold(word, "IN") })
 	switch {
@@ -197,7 +197,7 @@ func forRoot(s setting) (target string, applies bool) {
 	return target, len(domains) == 0 || slices.Contains(domains, "#") || slices.Contains(domains, ".")
 }
 
-func (d *dnsmasqReading) server(s setting) {
+func (d *dnsmasqDraft) server(s setting) {
 	switch target, applies := forRoot(s); {
 	case !applies || target == "#": // That stands for the usual servers.
 	case target == "":
@@ -207,13 +207,13 @@ func (d *dnsmasqReading) server(s setting) {
 	}
 }
 
-func (d *dnsmasqReading) address(s setting) {
+func (d *dnsmasqDraft) address(s setting) {
 	if _, applies := forRoot(s); applies {
 		d.unmodelled(s)
 	}
 }
 
-func (d *dnsmasqReading) readResolvFiles() {
+func (d *dnsmasqDraft) readResolvFiles() {
 	if len(d.resolvFiles) == 0 {
 		d.resolvFiles = []setting{{args: []string{"/etc/resolv.conf"}}}
 	}
@@ -226,7 +226,7 @@ func (d *dnsmasqReading) readResolvFiles() {
 }
 
 // readResolvConf adds the servers in a resolv.conf, and reports whether the file was there.
-func (d *dnsmasqReading) readResolvConf(s setting) bool {
+func (d *dnsmasqDraft) readResolvConf(s setting) bool {
 	name, copied := d.locate(s.arg(0))
 	if !copied {
 		return false
@@ -244,7 +244,7 @@ func (d *dnsmasqReading) readResolvConf(s setting) bool {
 
 // includeDirectory reads conf-dir=DIRECTORY[,ENDING...]. An ending with a star is wanted,
 // and one without is not.
-func (d *dnsmasqReading) includeDirectory(s setting) {
+func (d *dnsmasqDraft) includeDirectory(s setting) {
 	directory, endings, _ := strings.Cut(s.arg(0), ",")
 	if name, copied := d.locate(strings.TrimSpace(directory)); copied {
 		d.seen[name] = true

@@ -14,7 +14,7 @@ const (
 )
 
 // readService adds what the program that starts dnsmasq gives it.
-func (d *dnsmasqReading) readService() {
+func (d *dnsmasqDraft) readService() {
 	if d.folder.alone != "" {
 		return
 	}
@@ -49,7 +49,7 @@ func (d *dnsmasqReading) readService() {
 }
 
 // readDefaults returns the shell's variables as a block.
-func (d *dnsmasqReading) readDefaults(files []source) (variables setting) {
+func (d *dnsmasqDraft) readDefaults(files []source) (variables setting) {
 	for _, file := range files {
 		for _, s := range d.parse(file, parseAssignments) {
 			s.name, s.args = strings.TrimPrefix(s.name, "export "), []string{strings.Trim(s.arg(0), "'")}
@@ -64,7 +64,7 @@ func (d *dnsmasqReading) readDefaults(files []source) (variables setting) {
 }
 
 // guessDropIns reads the usual directory as Debian would, unless the configuration has its own way with it.
-func (d *dnsmasqReading) guessDropIns() {
+func (d *dnsmasqDraft) guessDropIns() {
 	name, copied := d.locate(debianDropIns)
 	if !copied || d.seen[name] {
 		return
@@ -80,7 +80,7 @@ func (d *dnsmasqReading) guessDropIns() {
 }
 
 // hasResolvconf reports whether that program is there to give Debian's service its servers.
-func (d *dnsmasqReading) hasResolvconf(service bool) bool {
+func (d *dnsmasqDraft) hasResolvconf(service bool) bool {
 	if len(d.folder.matching("run/dnsmasq/resolv.conf")) > 0 {
 		return true
 	}

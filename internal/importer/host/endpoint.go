@@ -68,7 +68,7 @@ func endpoints(texts []string, port uint16) (all []Endpoint) {
 }
 
 // listen adds listeners. The name of any interface but the loopback stands for all the machine's addresses.
-func (r *reading) listen(texts []string, port uint16) {
+func (r *resolverDraft) listen(texts []string, port uint16) {
 	for _, e := range endpoints(texts, port) {
 		if e.Host == loopbackInterface {
 			r.listen(onLoopback, e.Port)

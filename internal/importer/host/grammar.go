@@ -95,24 +95,24 @@ func (s setting) spelled() string {
 }
 
 // refuse doubts a configuration with which the program does not start.
-func (r *reading) refuse(s setting, what string) {
+func (r *resolverDraft) refuse(s setting, what string) {
 	r.doubtf("%s %s, so the program does not start", s.file, what)
 }
 
 // checkForm doubts a value that the program refuses, or reads otherwise than it is meant.
-func (r *reading) checkForm(g grammar, name string, s setting) {
+func (r *resolverDraft) checkForm(g grammar, name string, s setting) {
 	if form := cmp.Or(g.forms[name], g.forms["*"]); form != nil && !form.MatchString(s.spelled()) {
 		r.misunderstood(s, name, s.spelled())
 	}
 }
 
-func (r *reading) misunderstood(s setting, name, value string) {
+func (r *resolverDraft) misunderstood(s setting, name, value string) {
 	r.doubtf("%s:%d gives %s the value %s, which the program does not understand",
 		s.file, s.line, name, input.Quote(value))
 }
 
 // checkForms reaches into blocks, by names with dots.
-func (r *reading) checkForms(g grammar, prefix string, settings []setting) {
+func (r *resolverDraft) checkForms(g grammar, prefix string, settings []setting) {
 	for _, s := range settings {
 		if !s.overrides && !g.has(prefix+s.name, "any-names") {
 			r.checkForm(g, prefix+s.name, s)

@@ -56,7 +56,7 @@ func parseSize(text string) (size int64, ok bool) {
 }
 
 // vouch makes a doubt of each setting that is neither harmless nor in one of the tables.
-func (r *reading) vouch(h harmless, prefix string, settings []setting, tables ...table) {
+func (r *resolverDraft) vouch(h harmless, prefix string, settings []setting, tables ...table) {
 	for _, s := range settings {
 		name := prefix + s.name
 		switch {
@@ -71,6 +71,6 @@ func (r *reading) vouch(h harmless, prefix string, settings []setting, tables ..
 	}
 }
 
-func (r *reading) unknown(file, name string) {
+func (r *resolverDraft) unknown(file, name string) {
 	r.doubtf("%s has %s, which is not known to be harmless", file, input.Quote(name))
 }

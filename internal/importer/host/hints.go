@@ -79,7 +79,7 @@ func parseHints(text string) (hints rootHints) {
 
 // sparesRoot reports whether some domains hold the names in its hints, and those that the root gives when it is first
 // asked. The second replace the first, which may be stale.
-func (r *reading) sparesRoot(domains []string, first rootHints) bool {
+func (r *resolverDraft) sparesRoot(domains []string, first rootHints) bool {
 	names := slices.Clone(first.names)
 	if len(r.Root) == 0 {
 		names = append(names, "root-servers.net.")
@@ -93,7 +93,7 @@ func (r *reading) sparesRoot(domains []string, first rootHints) bool {
 }
 
 // checkHints doubts a resolver whose hints do not lead to the root, and returns those that do.
-func (r *reading) checkHints() rootHints {
+func (r *resolverDraft) checkHints() rootHints {
 	hints := rootHints{servers: r.rootServers()}
 	name := r.hints.arg(0)
 	isOurs := func(s RootServer) bool { return slices.Contains(r.rootServers(), s.Endpoint) }

@@ -120,19 +120,19 @@ type program struct {
 	// Of several in one copy, the first counts.
 	mains []string
 	// opens, which may be nil, chooses among the mains of a program whose releases open different ones.
-	opens func(r *reading) []string
+	opens func(r *resolverDraft) []string
 	// parts are the other files that only this program has.
 	parts []string
 	// openings begin lines that only its configuration has. They tell only a single file with an unusual name.
 	openings []string
 	// read follows a configuration and everything that it leads to. The main file has no name if it is missing.
-	read func(r *reading, main source)
+	read func(r *resolverDraft, main source)
 }
 
 // programs has first those that stand before another resolver on the same machine.
 var programs = []*program{&resolved, &dnsmasq, &unbound, &bind, &knot, &powerDNS}
 
-func (r *reading) follow(p *program, main source) {
+func (r *resolverDraft) follow(p *program, main source) {
 	r.Software, r.main = p.software, main.name
 	if strings.TrimSpace(main.text) == "" { // The program would run with its defaults, but a failed copy is likelier.
 		r.check(fault.BadInputf("the file is empty").WithFix("copy it again"), main.name, 0)
@@ -144,7 +144,7 @@ func (r *reading) follow(p *program, main source) {
 }
 
 // conclude settles what only the whole of the files can.
-func (r *reading) conclude() *Resolver {
+func (r *resolverDraft) conclude() *Resolver {
 	if !r.Configured || r.unusual && r.access != nil && !r.access.stated {
 		r.access = nil
 	}
@@ -163,10 +163,10 @@ func (r *reading) conclude() *Resolver {
 	return &r.Resolver
 }
 
-func (r *reading) anchored() bool { return len(r.Anchors) > 0 || r.BuiltIn || r.State != nil }
+func (r *resolverDraft) anchored() bool { return len(r.Anchors) > 0 || r.BuiltIn || r.State != nil }
 
 // neverSwitchedOn is for files that lack what validation needs. Only a whole configuration can show that.
-func (r *reading) neverSwitchedOn() {
+func (r *resolverDraft) neverSwitchedOn() {
 	switch {
 	case len(r.Doubts) > 0:
 	case r.unusual:

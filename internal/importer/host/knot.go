@@ -18,7 +18,7 @@ var (
 var knot = program{
 	software: "knot",
 	mains:    slices.Concat(knotYAML, knotLua),
-	opens: func(r *reading) []string {
+	opens: func(r *resolverDraft) []string {
 		r.doubtRelease(r.folder.matching(knotLua...), r.folder.matching(knotYAML...))
 		switch {
 		case r.before(6):
@@ -37,10 +37,10 @@ var knot = program{
 }
 
 // readKnot reads version 5's Lua or version 6's YAML, which that version itself turns into the same Lua calls.
-func readKnot(r *reading, main source) {
+func readKnot(r *resolverDraft, main source) {
 	// The packaged anchors are tracked or not as the distribution decided.
 	r.BuiltIn = true
-	k := &knotReading{reading: r, unloaded: map[string]bool{}, subnets: networkTable{}}
+	k := &knotDraft{resolverDraft: r, unloaded: map[string]bool{}, subnets: networkTable{}}
 	k.script = r.newScript(table{
 		"trust_anchors.add":          k.add,
 		"trust_anchors.add_file":     func(s setting) { k.addFile(s, s.arg(1) != "" && s.arg(1) != "false") },
@@ -105,8 +105,8 @@ func readKnot(r *reading, main source) {
 	}
 }
 
-type knotReading struct {
-	*reading
+type knotDraft struct {
+	*resolverDraft
 	script *script
 	// unloaded holds names of modules.
 	unloaded map[string]bool
@@ -122,7 +122,7 @@ type knotReading struct {
 }
 
 // readPackaged looks for the anchors that it starts with. Debian's are a read-only file of another package.
-func (k *knotReading) readPackaged() {
+func (k *knotDraft) readPackaged() {
 	if !k.BuiltIn {
 		return
 	}
@@ -139,7 +139,7 @@ func (k *knotReading) readPackaged() {
 }
 
 // packagedStates returns the files that show a build which tracks the anchors that it starts with.
-func (k *knotReading) packagedStates() (files []source) {
+func (k *knotDraft) packagedStates() (files []source) {
 	if !k.BuiltIn || k.Version != "" {
 		return nil
 	}
@@ -152,7 +152,7 @@ func (k *knotReading) packagedStates() (files []source) {
 }
 
 // vouchFor doubts each argument that is not listed under a prefix. What follows a name is a module's place.
-func (k *knotReading) vouchFor(prefix string, s setting) {
+func (k *knotDraft) vouchFor(prefix string, s setting) {
 	for _, text := range s.args {
 		name := text[:strings.IndexAny(text+" ", " <>")]
 		if !knotGrammar().harmless.allows(prefix+name, setting{}) {
@@ -161,7 +161,7 @@ func (k *knotReading) vouchFor(prefix string, s setting) {
 	}
 }
 
-func (k *knotReading) load(s setting) {
+func (k *knotDraft) load(s setting) {
 	k.vouchFor("module.", s)
 	for _, name := range s.args {
 		delete(k.unloaded, name)
@@ -171,12 +171,12 @@ func (k *knotReading) load(s setting) {
 	}
 }
 
-func (k *knotReading) guardAgainstRebinding(s setting) {
+func (k *knotDraft) guardAgainstRebinding(s setting) {
 	k.discard(s, strings.Fields(`0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12
 		192.168.0.0/16 ::/127 fc00::/7 fe80::/10`), nil)
 }
 
-func (k *knotReading) listenLua(s setting) {
+func (k *knotDraft) listenLua(s setting) {
 	port, addresses := uint16(DNSPort), []string(nil)
 	for _, text := range s.args {
 		port = cmp.Or(parsePort(text), port)
@@ -188,7 +188,7 @@ func (k *knotReading) listenLua(s setting) {
 }
 
 // add replaces the root's anchors, although Knot logs that it extends them.
-func (k *knotReading) add(s setting) {
+func (k *knotDraft) add(s setting) {
 	for _, records := range s.args {
 		keys := k.scanSet(records, s.file, s.line)
 		k.keepAnchorDoubts()
@@ -209,7 +209,7 @@ func (k *knotReading) add(s setting) {
 	}
 }
 
-func (k *knotReading) addFile(s setting, readOnly bool) {
+func (k *knotDraft) addFile(s setting, readOnly bool) {
 	k.anchorFiles(s, noWildcards, func(file source) {
 		if file.hasCRLF && stateFormatOf(file.text) == nil {
 			k.refuse(setting{file: file.name}, "has the line ends of Windows")
@@ -231,12 +231,12 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 }
 
 // trustedOf returns those of a read-only file's keys that count. Knot heeds their marks there too.
-func (k *knotReading) trustedOf(keys []dnskey.Key, file source) []dnskey.Key {
+func (k *knotDraft) trustedOf(keys []dnskey.Key, file source) []dnskey.Key {
 	if !knotState.matches(file.text) {
 		return keys
 	}
 	var trusted []dnskey.Key
-	for _, key := range readKnotState(k.reading, file)[0].Keys {
+	for _, key := range readKnotState(k.resolverDraft, file)[0].Keys {
 		if !key.Pending {
 			trusted = append(trusted, key.Key)
 		}
@@ -248,7 +248,7 @@ func (k *knotReading) trustedOf(keys []dnskey.Key, file source) []dnskey.Key {
 }
 
 // keepAnchorDoubts is needed because Knot stops at anchors that it cannot use, whatever replaces them later.
-func (k *knotReading) keepAnchorDoubts() {
+func (k *knotDraft) keepAnchorDoubts() {
 	for _, doubt := range k.anchorDoubts {
 		k.doubtf("%s", doubt)
 	}
@@ -256,7 +256,7 @@ func (k *knotReading) keepAnchorDoubts() {
 }
 
 // scanSet reads records that replace all earlier anchors of their zone.
-func (k *knotReading) scanSet(text, file string, line int) []dnskey.Key {
+func (k *knotDraft) scanSet(text, file string, line int) []dnskey.Key {
 	k.listed = nil
 	keys := k.scan(text, file, line)
 	if len(keys) > 0 && line == 0 && slices.ContainsFunc(zoneRecords(text), isNoRootKey) {
@@ -265,12 +265,12 @@ func (k *knotReading) scanSet(text, file string, line int) []dnskey.Key {
 	return keys
 }
 
-func (k *knotReading) setInsecure(s setting) {
+func (k *knotDraft) setInsecure(s setting) {
 	k.insecure = slices.Contains(s.args, ".")
 	k.checkInsecure()
 }
 
-func (k *knotReading) checkInsecure() {
+func (k *knotDraft) checkInsecure() {
 	if k.insecure && k.anchored() {
 		k.doubtf("it declares the root insecure while it has an anchor for it, so Knot does not start")
 	}
@@ -280,7 +280,7 @@ func (k *knotReading) checkInsecure() {
 var literalRun = regexp.MustCompile(`^[^\[]*[a-z0-9]{3}`)
 
 // addPolicy passes over a rule that cannot match the root.
-func (k *knotReading) addPolicy(s setting) {
+func (k *knotDraft) addPolicy(s setting) {
 	for _, rule := range s.block {
 		switch {
 		case rule.name == "policy.rpz" && !k.routed:
@@ -311,7 +311,7 @@ func namesRoot(s setting) bool {
 }
 
 // act applies what a rule does with every query.
-func (k *knotReading) act(action setting) {
+func (k *knotDraft) act(action setting) {
 	switch action.name {
 	case "policy.FORWARD":
 		k.forward(endpoints(action.args, DNSPort), true)
@@ -328,7 +328,7 @@ func (k *knotReading) act(action setting) {
 	}
 }
 
-func (k *knotReading) forward(servers []Endpoint, validates bool) {
+func (k *knotDraft) forward(servers []Endpoint, validates bool) {
 	if k.routed {
 		return
 	}

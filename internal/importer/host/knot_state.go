@@ -25,7 +25,7 @@ func knotStanding(text string) string {
 	return ""
 }
 
-func readKnotState(r *reading, file source) []*State {
+func readKnotState(r *resolverDraft, file source) []*State {
 	state := &State{}
 	for i, line := range strings.Split(file.text, "\n") {
 		record, commented := strings.CutPrefix(strings.TrimSpace(line), ";")

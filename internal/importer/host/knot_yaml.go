@@ -8,7 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-func (k *knotReading) readYAML(main source) {
+func (k *knotDraft) readYAML(main source) {
 	settings := k.parse(main, parseYAML)
 	k.checkYAML(main, settings)
 	k.readViews(settings)
@@ -68,7 +68,7 @@ func (k *knotReading) readYAML(main source) {
 	}
 }
 
-func (k *knotReading) checkYAML(main source, settings []setting) {
+func (k *knotDraft) checkYAML(main source, settings []setting) {
 	g := knotGrammar()
 	k.checkForms(g, "", settings)
 	k.checkTogether(g, settings)
@@ -79,7 +79,7 @@ func (k *knotReading) checkYAML(main source, settings []setting) {
 	}
 }
 
-func (k *knotReading) listenYAML(s setting) {
+func (k *knotDraft) listenYAML(s setting) {
 	port := uint16(DNSPort)
 	if s.child("kind").is("dot") {
 		port = tlsPort
@@ -87,7 +87,7 @@ func (k *knotReading) listenYAML(s setting) {
 	k.listen(s.child("interface").args, cmp.Or(parsePort(s.child("port").arg(0)), port))
 }
 
-func (k *knotReading) readForward(s setting) {
+func (k *knotDraft) readForward(s setting) {
 	options := s.child("options")
 	if !slices.Contains(s.child("subtree").args, ".") {
 		return

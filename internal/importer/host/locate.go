@@ -54,10 +54,12 @@ func inPlace(name string) bool {
 }
 
 // locate finds the copy of a file that the configuration names.
-func (r *reading) locate(name string) (string, bool) { return r.folder.locate(r.main, r.onHost(name)) }
+func (r *resolverDraft) locate(name string) (string, bool) {
+	return r.folder.locate(r.main, r.onHost(name))
+}
 
 // onHost returns the path that a program would open. Beside a single file there is only one place to look.
-func (r *reading) onHost(name string) string {
+func (r *resolverDraft) onHost(name string) string {
 	name = withSlashes(name)
 	if r.folder.alone != "" {
 		return name

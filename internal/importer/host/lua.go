@@ -19,7 +19,7 @@ import (
 // it mentions a word through which a verdict could change, or calls or sets what is not known
 // to be harmless.
 type script struct {
-	*reading
+	*resolverDraft
 	// calls also has "NAME=" for a variable of the program that takes a list, or a field that takes a constant.
 	calls     table
 	harmless  harmless
@@ -37,7 +37,7 @@ var indirection = []string{
 	"dofile", "load", "loadfile", "loadstring", "require", "getfenv", "setfenv", "rawget", "_G", "_ENV",
 }
 
-func (r *reading) newScript(calls table, h harmless, sensitive ...string) *script {
+func (r *resolverDraft) newScript(calls table, h harmless, sensitive ...string) *script {
 	x := &script{r, calls, h, slices.Concat(sensitive, indirection), map[string]setting{}, map[string]bool{}, nil}
 	calls["dofile"] = func(s setting) { r.include(s, s.arg(0), x.read) }
 	return x

@@ -12,16 +12,16 @@ func readFolder(name string, in Surroundings) ([]*Resolver, error) {
 		return nil, err
 	}
 	defer f.close()
-	whole := &reading{folder: f, Surroundings: in}
+	whole := &resolverDraft{folder: f, Surroundings: in}
 	if f.cutShort != nil {
 		whole.missf("%v", f.cutShort)
 	}
 	for _, name := range f.files {
 		whole.noteUnread(name)
 	}
-	var found []*reading
+	var found []*resolverDraft
 	for _, p := range programs {
-		r := &reading{
+		r := &resolverDraft{
 			Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, Surroundings: in,
 		}
 		if r.find(p) && !r.servesNobody {
@@ -58,7 +58,7 @@ func readFolder(name string, in Surroundings) ([]*Resolver, error) {
 }
 
 // find reads a program's configuration, and reports whether the folder has any of its files.
-func (r *reading) find(p *program) bool {
+func (r *resolverDraft) find(p *program) bool {
 	r.Software, r.Version = p.software, r.folder.installed(debianPackages[p.software]...)
 	usuals := p.mains
 	if p.opens != nil {
@@ -90,14 +90,14 @@ func (r *reading) find(p *program) bool {
 }
 
 // doubtRelease is for a folder with the configurations of two releases, and nothing to show which is installed.
-func (r *reading) doubtRelease(older, newer []string) {
+func (r *resolverDraft) doubtRelease(older, newer []string) {
 	if r.Version == "" && len(older) > 0 && len(newer) > 0 {
 		r.doubtf("its release decides whether it reads %s or %s (add /var/lib/dpkg/status, or leave one out)",
 			older[0], newer[0])
 	}
 }
 
-func (r *reading) onlyPart(name, main string) {
+func (r *resolverDraft) onlyPart(name, main string) {
 	r.missf("%s is only a part of a configuration, and %s is missing", name, main)
 }
 
@@ -108,7 +108,7 @@ var unread = []string{
 }
 
 // noteUnread makes a doubt of such a file, and reports whether it is one.
-func (r *reading) noteUnread(name string) bool {
+func (r *resolverDraft) noteUnread(name string) bool {
 	switch written := path.Join(path.Dir(name), "dnsmasq.conf"); {
 	case !hasName(name, unread...):
 		return false
@@ -123,7 +123,7 @@ func (r *reading) noteUnread(name string) bool {
 }
 
 // readWithoutConfiguration shows the keys in a folder that has only a state or an anchor file.
-func (r *reading) readWithoutConfiguration() {
+func (r *resolverDraft) readWithoutConfiguration() {
 	names := r.folder.matching("managed-keys.bind", "*.mkeys", "root.key", "root.keys", "root.ds", "root-anchors.xml")
 	if len(names) == 0 {
 		r.doubtf("the folder has no configuration or anchor file of a known resolver under its usual name")

@@ -46,10 +46,10 @@ func (f *folder) notePackages(status string) {
 }
 
 // before reports whether its version is known, and older than a release.
-func (r *reading) before(release ...int) bool { return r.Version != "" && !r.since(release...) }
+func (r *resolverDraft) before(release ...int) bool { return r.Version != "" && !r.since(release...) }
 
 // since reports whether its version is known, and is that of a release or newer.
-func (r *reading) since(release ...int) bool {
+func (r *resolverDraft) since(release ...int) bool {
 	return slices.Compare(releaseNumbers(r.Version), release) >= 0
 }
 
@@ -62,7 +62,7 @@ func releaseNumbers(text string) (version []int) {
 }
 
 // checkCommandLine doubts a program whose service is told, by one of some options, to read another configuration.
-func (r *reading) checkCommandLine(options []string, services ...string) {
+func (r *resolverDraft) checkCommandLine(options []string, services ...string) {
 	for _, service := range services {
 		for _, file := range r.openAll("default/"+service, "sysconfig/"+service,
 			"etc/systemd/system/"+service+".service", service+".service.d/*.conf") {

@@ -37,7 +37,7 @@ func (o obstacle) blocks(e Endpoint) bool {
 
 // obstruct records an obstacle to some addresses or prefixes. An exception can only narrow it, and is passed over.
 // Any other text may mean every server.
-func (r *reading) obstruct(s setting, shuns bool, servers ...string) {
+func (r *resolverDraft) obstruct(s setting, shuns bool, servers ...string) {
 	for _, text := range servers {
 		switch prefix := parsePrefix(text); {
 		case prefix.IsValid():
@@ -63,7 +63,7 @@ func parsePrefix(text string) netip.Prefix {
 }
 
 // checkPaths looks at the way to the key set, once it is known whom the resolver asks. Only the first call counts.
-func (r *reading) checkPaths() {
+func (r *resolverDraft) checkPaths() {
 	if r.pathsChecked {
 		return
 	}
@@ -101,14 +101,14 @@ func (r *reading) checkPaths() {
 }
 
 // sendsToRoot reports whether it can ask the root over one version of IP.
-func (r *reading) sendsToRoot(ipv4 bool) bool {
+func (r *resolverDraft) sendsToRoot(ipv4 bool) bool {
 	isOfVersion := func(source string) bool { return strings.Contains(source, ":") != ipv4 }
 	return (ipv4 && !r.noIPv4 || !ipv4 && !r.noIPv6) &&
 		(r.sendsFrom == nil || slices.ContainsFunc(r.sendsFrom, isOfVersion))
 }
 
 // discard records a guard against rebinding.
-func (r *reading) discard(s setting, networks, domains []string) {
+func (r *resolverDraft) discard(s setting, networks, domains []string) {
 	before := len(r.obstacles)
 	r.obstruct(s, true, networks...)
 	for i := before; i < len(r.obstacles); i++ {

@@ -17,7 +17,7 @@ var noRules = []uint16{
 
 // checkPolicyZone doubts a response policy zone, unless its file shows that no rule can meet a query for the root's
 // keys, whether the program's own or a client's. Without a name, the zone has that of its SOA record.
-func (r *reading) checkPolicyZone(s setting, zone, onHost string) {
+func (r *resolverDraft) checkPolicyZone(s setting, zone, onHost string) {
 	isNamed := zone != ""
 	name, copied := r.locate(onHost)
 	if onHost == "" || !copied {

@@ -16,7 +16,7 @@ var recursorNames = []string{"recursor.yml", "recursor.conf", "recursor.yaml", "
 var powerDNS = program{
 	software: "powerdns",
 	mains:    recursorNames,
-	opens: func(r *reading) []string {
+	opens: func(r *resolverDraft) []string {
 		if r.before(5) {
 			return []string{"recursor.conf", "recursor.lua"}
 		}
@@ -36,8 +36,8 @@ var powerDNS = program{
 	read: readPowerDNS,
 }
 
-type powerDNSReading struct {
-	*reading
+type powerDNSDraft struct {
+	*resolverDraft
 	mode setting
 	// Lua is read after every other setting, and anchorFile then replaces all other anchors.
 	anchorFile, lua setting
@@ -51,9 +51,9 @@ type powerDNSReading struct {
 }
 
 // readPowerDNS reads the Recursor's settings, in YAML or the older syntax, and its Lua configuration.
-func readPowerDNS(r *reading, main source) {
+func readPowerDNS(r *resolverDraft, main source) {
 	r.BuiltIn, r.Updates = true, Package
-	p := &powerDNSReading{reading: r}
+	p := &powerDNSDraft{resolverDraft: r}
 	script := p.newScript()
 	if hasName(main.name, "*.lua") || strings.HasSuffix(opening(firstLine(main.text, "--")), "(") {
 		script.read(main)
@@ -80,7 +80,7 @@ func readPowerDNS(r *reading, main source) {
 	}
 }
 
-func (p *powerDNSReading) validate() {
+func (p *powerDNSDraft) validate() {
 	switch {
 	case p.mode.is("off", "false", "process-no-validate"):
 		p.Validation, p.NoSignatures = Off, !p.mode.is("process-no-validate")
@@ -93,7 +93,7 @@ func (p *powerDNSReading) validate() {
 	}
 }
 
-func (p *powerDNSReading) readSettings(main source) {
+func (p *powerDNSDraft) readSettings(main source) {
 	keep := func(place *setting) func(setting) { return func(s setting) { *place = s } }
 	addresses := func(s setting) { p.addresses = append(p.addresses, splitList(strings.Join(s.args, " "))...) }
 	hints := func(s setting) {
@@ -210,7 +210,7 @@ func (p *powerDNSReading) readSettings(main source) {
 }
 
 // checkRPZ takes a zone's name for that of a file, unless it has servers to fetch it from.
-func (p *powerDNSReading) checkRPZ(s setting) {
+func (p *powerDNSDraft) checkRPZ(s setting) {
 	switch file := s.child("name").arg(0); {
 	case len(s.child("addresses").args) > 0:
 		p.checkPolicyZone(s, "", "")
@@ -226,7 +226,7 @@ var unaskedByDefault = setting{name: "dont-query", args: strings.Fields(`
 	::/96 ::1/128 ::ffff:0:0/96 100::/64 2001:db8::/32 fc00::/7 fe80::/10`)}
 
 // shunUnasked follows dont-query, in which the longest prefix that matches counts.
-func (p *powerDNSReading) shunUnasked() {
+func (p *powerDNSDraft) shunUnasked() {
 	var exceptions []netip.Prefix
 	for _, s := range p.unasked {
 		for _, network := range splitList(strings.Join(s.args, " ")) {
@@ -246,20 +246,20 @@ func (p *powerDNSReading) shunUnasked() {
 }
 
 // forwardZone reads "ZONE=ADDRESS;ADDRESS". A plus before the zone asks for recursion.
-func (p *powerDNSReading) forwardZone(s setting, text string, recurse bool) {
+func (p *powerDNSDraft) forwardZone(s setting, text string, recurse bool) {
 	if zone, servers, _ := strings.Cut(text, "="); slices.Contains([]string{".", ""}, strings.Trim(zone, "+^ ")) {
 		p.forwardRoot(s, splitList(servers), recurse || strings.Contains(zone, "+"))
 	}
 }
 
-func (p *powerDNSReading) forwardYAML(s setting, recurse bool) {
+func (p *powerDNSDraft) forwardYAML(s setting, recurse bool) {
 	if s.child("zone").is(".") {
 		p.forwardRoot(s, s.child("forwarders").args, recurse)
 	}
 }
 
 // forwardRoot takes the servers for caches only if they are asked to recurse.
-func (p *powerDNSReading) forwardRoot(s setting, servers []string, recurse bool) {
+func (p *powerDNSDraft) forwardRoot(s setting, servers []string, recurse bool) {
 	if recurse {
 		p.Forwarders = endpoints(servers, DNSPort)
 	} else {
@@ -267,7 +267,7 @@ func (p *powerDNSReading) forwardRoot(s setting, servers []string, recurse bool)
 	}
 }
 
-func (p *powerDNSReading) readZonesFile(file source) {
+func (p *powerDNSDraft) readZonesFile(file source) {
 	if hasName(file.name, "*.yml") {
 		// The file is a bare list, so give it a name.
 		file.text = "zones:\n" + strings.TrimPrefix(file.text, "---")
@@ -281,7 +281,7 @@ func (p *powerDNSReading) readZonesFile(file source) {
 	}
 }
 
-func (p *powerDNSReading) newScript() *script {
+func (p *powerDNSDraft) newScript() *script {
 	forRoot := func(do func(setting)) func(setting) {
 		return func(s setting) {
 			if s.is("", ".") {
@@ -311,17 +311,17 @@ func (p *powerDNSReading) newScript() *script {
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
 		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile, p.addedLater = s, nil },
 	}
-	return p.reading.newScript(calls, powerDNSGrammar().harmless, slices.Sorted(maps.Keys(calls))...)
+	return p.resolverDraft.newScript(calls, powerDNSGrammar().harmless, slices.Sorted(maps.Keys(calls))...)
 }
 
 // mayHaveReadFile reports whether the script has named its file of anchors, which the 4 series reads in place.
 // From 5.2 on it is read last.
-func (p *powerDNSReading) mayHaveReadFile() bool {
+func (p *powerDNSDraft) mayHaveReadFile() bool {
 	return p.anchorFile.name == "readTrustAnchorsFromFile" && !p.since(5, 2)
 }
 
 // addLater takes the anchors that were added after the file and that it lacks. They last until it is read again.
-func (p *powerDNSReading) addLater() {
+func (p *powerDNSDraft) addLater() {
 	for _, s := range p.addedLater {
 		tag, _, _ := strings.Cut(strings.TrimSpace(s.arg(1)), " ")
 		switch {

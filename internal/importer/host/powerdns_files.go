@@ -7,7 +7,7 @@ import (
 )
 
 // gatherAssignments returns one setting for each name. A later "=" replaces its value, and "+=" adds to it.
-func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
+func (p *powerDNSDraft) gatherAssignments(main source) (merged []setting) {
 	if p.since(5, 2) {
 		p.doubtf("%s is in the older syntax, which its release reads only if it is told to", main.name)
 	}
@@ -60,7 +60,7 @@ var onceInLua = []string{
 	"recursor.rpzs", "recursor.sortlists",
 }
 
-func (p *powerDNSReading) gatherYAML(main source) []setting {
+func (p *powerDNSDraft) gatherYAML(main source) []setting {
 	if p.before(5) {
 		p.doubtf("%s is YAML, which its release does not read", main.name)
 	}
@@ -79,7 +79,7 @@ func (p *powerDNSReading) gatherYAML(main source) []setting {
 }
 
 // includeDirectory reads the files in the order of their names, whatever their letter case.
-func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
+func (p *powerDNSDraft) includeDirectory(s setting, pattern string, read func(source)) {
 	if s.arg(0) == "" {
 		return
 	}

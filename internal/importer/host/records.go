@@ -18,7 +18,7 @@ var misspellings = map[string]struct {
 	"powerdns": {regexp.MustCompile(`(?im)^[^;\n]*\s(DS\s+\d+|DNSKEY\s+\d+\s+\d+)\s+[a-z]`), "an algorithm by name"},
 }
 
-func (r *reading) checkSpelling(records, file string) {
+func (r *resolverDraft) checkSpelling(records, file string) {
 	if wrong, known := misspellings[r.Software]; known && wrong.pattern.MatchString(records) {
 		note(&r.anchorDoubts, "%s has an anchor with %s, which the program does not read", file, wrong.what)
 	}
@@ -48,7 +48,7 @@ func (f *folder) noteOddWords(file source, x syntax) {
 
 // checkSpaces holds a configuration that spells out an anchor to what its program reads, as an anchor file is held.
 // The quoted text of another setting may have any space.
-func (r *reading) checkSpaces(record, file string) {
+func (r *resolverDraft) checkSpaces(record, file string) {
 	for _, t := range r.folder.oddWords[file] {
 		if !t.quoted || sharesEnd(record, t.text) {
 			note(&r.anchorDoubts, "%s has an anchor, and on line %d a no-break space or the like, "+
@@ -66,7 +66,7 @@ func sharesEnd(record, text string) bool {
 
 // checkAnchorFile doubts what would not be anchors to the program. It writes its own state without any oddity,
 // so there one came with the copying.
-func (r *reading) checkAnchorFile(file source) {
+func (r *resolverDraft) checkAnchorFile(file source) {
 	switch {
 	case strings.TrimSpace(file.text) == "":
 		note(&r.anchorDoubts, "%s is empty, as a full disk or a failed copy leaves it", file.name)

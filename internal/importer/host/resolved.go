@@ -19,7 +19,7 @@ var resolved = program{
 }
 
 // readResolved follows resolved.conf(5), systemd.network(5) and dnssec-trust-anchors.d(5).
-func readResolved(r *reading, main source) {
+func readResolved(r *resolverDraft, main source) {
 	anchorFiles := r.dropIns("dnssec-trust-anchors.d", "*.positive")
 	if hasName(main.name, "*.positive") {
 		anchorFiles, r.Configured = []source{main}, false
@@ -90,7 +90,7 @@ func isDNSSECMode(s setting) bool { return s.isOn() || s.isOff() || s.is("allow-
 var systemdPlaces = []string{"/etc", "/run", "/usr/local/lib", "/usr/lib", "/lib"}
 
 // dropIns returns the files of one of systemd's directories, in the order of their names.
-func (r *reading) dropIns(directory, pattern string) (files []source) {
+func (r *resolverDraft) dropIns(directory, pattern string) (files []source) {
 	if pattern == "*.conf" { // That alone does not tell them from any other program's.
 		pattern = path.Base(directory) + "/" + pattern
 	}
@@ -125,7 +125,7 @@ func (r *reading) dropIns(directory, pattern string) (files []source) {
 var positiveLine = regexp.MustCompile(`(?i)^\S+\s+IN\s+(DS(\s+\S+){3}[\s0-9a-f]+|DNSKEY(\s+\S+){3}[\s\w+/=]+)$`)
 
 // readPositive reads one record from each line. Comments may also start with "#".
-func (r *reading) readPositive(files []source) {
+func (r *resolverDraft) readPositive(files []source) {
 	var digests, wholeKeys []dnskey.Key
 	for _, file := range files {
 		r.folder.noteOddWords(file, syntax{comments: []string{"#", ";"}})

@@ -21,7 +21,7 @@ func (s setting) words(name string) (words []string) {
 }
 
 // readLinks returns a block for each .network file, with its drop-ins. Those that came with systemd are for containers.
-func (r *reading) readLinks() (links []setting) {
+func (r *resolverDraft) readLinks() (links []setting) {
 	parts := map[string][]source{}
 	var units []string
 	add := func(unit string, files ...source) {
@@ -78,7 +78,7 @@ func newRoute(s setting, section string, tls setting) route {
 }
 
 // routeResolved finds the servers that it asks for the root's keys, by systemd-resolved.service(8).
-func (r *reading) routeResolved(global setting, links []setting) {
+func (r *resolverDraft) routeResolved(global setting, links []setting) {
 	tls := global.child("Resolve.DNSOverTLS")
 	routes := []route{newRoute(global, "Resolve", tls)}
 	for _, link := range links {

@@ -11,7 +11,7 @@ import (
 )
 
 // checkTogether doubts a whole configuration whose settings contradict each other, or lack what they refer to.
-func (r *reading) checkTogether(g grammar, settings []setting) {
+func (r *resolverDraft) checkTogether(g grammar, settings []setting) {
 	checks := map[string]func(rule, setting){
 		"never": r.checkNever, "unique": r.checkUnique, "known": r.checkKnown, "acyclic": r.checkAcyclic,
 		"ordered": r.checkOrdered, "within": r.checkWithin,
@@ -26,7 +26,7 @@ func (r *reading) checkTogether(g grammar, settings []setting) {
 	}
 }
 
-func (r *reading) holds(t term, block setting) bool {
+func (r *resolverDraft) holds(t term, block setting) bool {
 	switch t.relation {
 	case "<":
 		return r.before(releaseNumbers(t.text)...) != t.negated
@@ -36,11 +36,11 @@ func (r *reading) holds(t term, block setting) bool {
 	return (len(t.values(block)) > 0) != t.negated
 }
 
-func (r *reading) allHold(terms []term, block setting) bool {
+func (r *resolverDraft) allHold(terms []term, block setting) bool {
 	return !slices.ContainsFunc(terms, func(t term) bool { return !r.holds(t, block) })
 }
 
-func (r *reading) checkNever(u rule, block setting) {
+func (r *resolverDraft) checkNever(u rule, block setting) {
 	if !r.allHold(u.terms, block) {
 		return
 	}
@@ -68,7 +68,7 @@ func (r *reading) checkNever(u rule, block setting) {
 	r.refuse(culprit, "has "+what)
 }
 
-func (r *reading) checkUnique(u rule, block setting) {
+func (r *resolverDraft) checkUnique(u rule, block setting) {
 	seen := map[string]bool{}
 	for _, name := range u.names(u.terms[0], block) {
 		if seen[name.text] {
@@ -78,7 +78,7 @@ func (r *reading) checkUnique(u rule, block setting) {
 	}
 }
 
-func (r *reading) checkKnown(u rule, block setting) {
+func (r *resolverDraft) checkKnown(u rule, block setting) {
 	used := u.names(u.terms[0], block)
 	if len(used) == 0 || r.unusual { // The rest of the configuration may define them.
 		return
@@ -99,7 +99,7 @@ func (r *reading) checkKnown(u rule, block setting) {
 }
 
 // checkAcyclic lets a block's entries follow its name too.
-func (r *reading) checkAcyclic(u rule, block setting) {
+func (r *resolverDraft) checkAcyclic(u rule, block setting) {
 	values, next := u.terms[0].values(block), map[string][]string{}
 	for _, value := range values {
 		if words := u.words(u.terms[0], value); len(words) > 0 {
@@ -122,7 +122,7 @@ func (r *reading) checkAcyclic(u rule, block setting) {
 	}
 }
 
-func (r *reading) checkOrdered(u rule, block setting) {
+func (r *resolverDraft) checkOrdered(u rule, block setting) {
 	culprit := block
 	var amounts []int64
 	var texts []string
@@ -146,7 +146,7 @@ func (r *reading) checkOrdered(u rule, block setting) {
 	}
 }
 
-func (r *reading) checkWithin(u rule, block setting) {
+func (r *resolverDraft) checkWithin(u rule, block setting) {
 	for _, name := range u.names(u.terms[0], block) {
 		amount, ok := amountOf(name.text)
 		low, _ := amountOf(u.terms[1].path[0])

@@ -20,7 +20,7 @@ var unbound = program{
 
 // unboundOpens prefers what the service reads on Windows, where only the command line reads unbound.conf.
 // The name is a common one, so outside Unbound's folder only a file that has one of Unbound's clauses counts.
-func unboundOpens(r *reading) []string {
+func unboundOpens(r *resolverDraft) []string {
 	for _, file := range r.openAll("/service.conf") {
 		if unboundGrammar().takesNoValue(strings.TrimSuffix(opening(firstLine(file.text, "#")), ":")) {
 			return []string{"/service.conf"}
@@ -44,8 +44,8 @@ type unboundClause struct {
 	tls, tcp bool
 }
 
-type unboundReading struct {
-	*reading
+type unboundDraft struct {
+	*resolverDraft
 	settings table
 	clauses  []unboundClause
 	// Anchors are loaded once the whole configuration, and so its directory, is known.
@@ -60,8 +60,10 @@ type unboundReading struct {
 }
 
 // readUnbound follows unbound.conf(5).
-func readUnbound(r *reading, main source) {
-	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}, tags: map[string]bool{}}
+func readUnbound(r *resolverDraft, main source) {
+	u := &unboundDraft{
+		resolverDraft: r, clauses: []unboundClause{{}}, last: map[string]setting{}, tags: map[string]bool{},
+	}
 	u.settings = u.table()
 	if r.unusual { // It may be a part that a server clause includes.
 		u.clauses[0].name = "server"
@@ -92,9 +94,9 @@ func readUnbound(r *reading, main source) {
 	}
 }
 
-func (u *unboundReading) clause() *unboundClause { return &u.clauses[len(u.clauses)-1] }
+func (u *unboundDraft) clause() *unboundClause { return &u.clauses[len(u.clauses)-1] }
 
-func (u *unboundReading) table() table {
+func (u *unboundDraft) table() table {
 	begin := func(s setting) { u.clauses = append(u.clauses, unboundClause{setting: s}) }
 	server := func(s setting) { u.clause().servers = append(u.clause().servers, s.arg(0)) }
 	first := func(s setting) { u.clause().first = u.flag(s) }
@@ -164,7 +166,7 @@ func (u *unboundReading) table() table {
 	}
 }
 
-func (u *unboundReading) read(file source) {
+func (u *unboundDraft) read(file source) {
 	settings, g := u.parse(file, parseColons), unboundGrammar()
 	u.vouch(unboundGrammar().harmless, "", settings, u.settings)
 	for i, s := range settings {
@@ -185,7 +187,7 @@ func (u *unboundReading) read(file source) {
 }
 
 // withoutUnit cuts a number of seconds after its digits, as Unbound does.
-func (u *unboundReading) withoutUnit(s setting) setting {
+func (u *unboundDraft) withoutUnit(s setting) setting {
 	unit := strings.TrimLeft(s.arg(0), "0123456789")
 	digits := strings.TrimSuffix(s.arg(0), unit)
 	if digits == "" {
@@ -198,20 +200,20 @@ func (u *unboundReading) withoutUnit(s setting) setting {
 	return s
 }
 
-func (u *unboundReading) nameClause(s setting) {
+func (u *unboundDraft) nameClause(s setting) {
 	if u.clause().zone != "" {
 		u.refuse(s, "has two names in one clause")
 	}
 	u.clause().zone = s.arg(0)
 }
 
-func (u *unboundReading) limitConnections(s setting) {
+func (u *unboundDraft) limitConnections(s setting) {
 	if strings.Trim(s.arg(1), "0") == "" {
 		u.unmodelled(s)
 	}
 }
 
-func (u *unboundReading) localZone(s setting) {
+func (u *unboundDraft) localZone(s setting) {
 	if blocksRoot(s) && u.clause().name != "view" {
 		u.unmodelled(s)
 	}
@@ -222,14 +224,14 @@ func blocksRoot(s setting) bool {
 	return s.name == "local-zone" && s.is(".") && !slices.Contains(passing, s.arg(1))
 }
 
-func (u *unboundReading) localData(s setting) {
+func (u *unboundDraft) localData(s setting) {
 	if words := strings.Fields(s.arg(0)); len(words) > 0 && words[0] == "." {
 		u.unmodelled(s)
 	}
 }
 
 // hasValidator reads module-config. A query passes the modules in order, and ends at the iterator.
-func (u *unboundReading) hasValidator() bool {
+func (u *unboundDraft) hasValidator() bool {
 	s, given := u.last["module-config"]
 	if !given {
 		return true
@@ -247,7 +249,7 @@ func (u *unboundReading) hasValidator() bool {
 }
 
 // route finds whom it asks for the root's keys. The last clause for a name counts.
-func (u *unboundReading) route() {
+func (u *unboundDraft) route() {
 	var forward unboundClause
 	for _, c := range u.clauses {
 		switch {
@@ -283,7 +285,7 @@ func (u *unboundReading) route() {
 }
 
 // loadUnboundAnchors needs no domain-insecure, because an anchor for the root outranks it.
-func (r *reading) loadUnboundAnchors(settings []setting) {
+func (r *resolverDraft) loadUnboundAnchors(settings []setting) {
 	tracked := false
 	track := func(file source) {
 		before := r.Resolver

@@ -9,7 +9,7 @@ import (
 )
 
 // checkTags takes the settings in their order, because a list of tags may name only those that were defined before it.
-func (u *unboundReading) checkTags(s setting) {
+func (u *unboundDraft) checkTags(s setting) {
 	if s.name != "tags" && !strings.HasSuffix(s.name, "-tag") || len(s.args) == 0 {
 		return
 	}
@@ -22,7 +22,7 @@ func (u *unboundReading) checkTags(s setting) {
 	}
 }
 
-func (u *unboundReading) checkClauses() {
+func (u *unboundDraft) checkClauses() {
 	var all []setting
 	for _, c := range u.clauses {
 		if c.name == "server" {
@@ -37,7 +37,7 @@ func (u *unboundReading) checkClauses() {
 }
 
 // checkRedirects refuses data whose closest local zone is a redirect for another name.
-func (u *unboundReading) checkRedirects(settings []setting) {
+func (u *unboundDraft) checkRedirects(settings []setting) {
 	kinds := map[string]string{}
 	for _, s := range settings {
 		if name := plainName(s.arg(0)); s.name == "local-zone" && kinds[name] == "" {
@@ -66,7 +66,7 @@ func (u *unboundReading) checkRedirects(settings []setting) {
 }
 
 // checkPolicyZones looks at each that has rules and applies them.
-func (u *unboundReading) checkPolicyZones() {
+func (u *unboundDraft) checkPolicyZones() {
 	for _, c := range u.clauses {
 		file := c.child("zonefile").arg(0)
 		if c.name == "rpz" && (file != "" || len(c.servers) > 0) &&

@@ -14,7 +14,7 @@ func isUnboundKeyList(text string) bool {
 }
 
 // readKeyList reads a file of BIND's trusted-keys statements as Unbound does.
-func (r *reading) readKeyList(file source, updates string) {
+func (r *resolverDraft) readKeyList(file source, updates string) {
 	var kept strings.Builder
 	for line := range strings.Lines(file.text) {
 		if strings.HasPrefix(strings.TrimSpace(line), ";") {
@@ -40,7 +40,7 @@ var unboundState = stateFormat{
 	read: readUnboundState,
 }
 
-func readUnboundState(r *reading, file source) []*State {
+func readUnboundState(r *resolverDraft, file source) []*State {
 	const addPending, valid, missing = 1, 2, 3
 	state := &State{
 		LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:"),

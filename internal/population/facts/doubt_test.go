@@ -74,7 +74,7 @@ func TestADoubtOutranksOnlyEarlierPromises(t *testing.T) {
 		{"false", "70d", []string{doubt}, healthy},
 	} {
 		pop := must.Have(population.Parse("a.csv", []byte("id,owner,software,tcp\na,us,unbound,"+c.tcp)))
-		pop.Manifest = must.Have(pop.Manifest.Mended([]string{"us"}, map[string]string{"from": c.from, "tcp": "true"}))
+		pop.Manifest = must.Have(pop.Manifest.WithPromise([]string{"us"}, map[string]string{"from": c.from, "tcp": "true"}))
 		for _, text := range c.updates {
 			next, _, err := bind(pop).Revise(t.Context(), populationtest.Revision(text))
 			pop = must.Have(next, err)

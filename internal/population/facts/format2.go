@@ -9,7 +9,7 @@ import (
 // readFormat2 finds the source of a row that names none, as no row stored in format 2 does. That format marked an
 // imported row in its "assumed", and wrote into its candidates what is now derived. Those become facts again.
 // It left no mark on a host whose files were not understood, so only a stored row is ever taken for one.
-func (r *reading) readFormat2(stored bool) {
+func (r *rowReader) readFormat2(stored bool) {
 	row := r.row
 	names := listedIn(row[value.Assumed])
 	isUnread := stored && row[value.Updates] == opaque && row[value.Candidates] == "" &&
@@ -35,7 +35,7 @@ func (r *reading) readFormat2(stored bool) {
 func MarksSignal(assumed string) bool { return listedIn(assumed)&format2Signal != 0 }
 
 // dropSignalCandidates leaves the candidates only what they say of other things than keys and updates.
-func (r *reading) dropSignalCandidates() {
+func (r *rowReader) dropSignalCandidates() {
 	ways, plain := waysIn(r.row[value.Candidates])
 	if r.row[value.Updates] != opaque || !plain || len(ways) == 0 {
 		return
@@ -55,7 +55,7 @@ func (r *reading) dropSignalCandidates() {
 
 // takeUndatedCopies finds the keys that a row may have had from a second after its date: in its candidates or,
 // if it has none, at the end of its seen_before.
-func (r *reading) takeUndatedCopies(after int64) {
+func (r *rowReader) takeUndatedCopies(after int64) {
 	take := func(at, anchors, learned string) bool {
 		if r.date(at) != after {
 			return false

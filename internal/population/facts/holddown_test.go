@@ -50,7 +50,7 @@ func TestASignalInTheHoldDownStillOutranksAMend(t *testing.T) {
 	t.Parallel()
 	for from, want := range map[string]string{"15d": "fails fails", "25d": healthy} {
 		pop := after(t, "id,software,state,restarts\na,unbound,lost,every 7d", signal+"20d,K1")
-		pop.Manifest = must.Have(pop.Manifest.Mended(
+		pop.Manifest = must.Have(pop.Manifest.WithPromise(
 			[]string{"inventory"}, map[string]string{"from": from, "add_keys": "[K2]"}))
 		if got := verdicts(t, pop); got != want {
 			t.Errorf("with a mend from %s, it %s", from, got)

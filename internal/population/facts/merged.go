@@ -206,7 +206,7 @@ func (w *World) withoutSignalDoubts(versions []Merged) []Row {
 	rows, doubted := []Row{versions[0].Row}, false
 	for i, version := range versions[1:] {
 		was, is := &versions[i].Row.Row, version.Row
-		r := reading{World: w, row: &version.Row.Row}
+		r := rowReader{World: w, row: &version.Row.Row}
 		r.readFormat2(true)
 		wasSeen := was[value.ObservedAt] != is.Row[value.ObservedAt] ||
 			was[value.SeenBefore] != is.Row[value.SeenBefore] ||
@@ -228,7 +228,7 @@ func (w *World) updateBetween(before, after *Row) (update Row, explained bool) {
 	if before.Group != after.Group {
 		update.Group, update.Grouped = after.Group, true
 	}
-	was, is := reading{World: w, row: &before.Row}, reading{World: w, row: &after.Row}
+	was, is := rowReader{World: w, row: &before.Row}, rowReader{World: w, row: &after.Row}
 	was.readFormat2(true)
 	is.readFormat2(true)
 	var changed value.FieldSet

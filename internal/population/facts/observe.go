@@ -83,7 +83,7 @@ func (d *derivation) looksFor(way *value.Row) []Fact {
 		theirs[f] = overlaid(&theirs, way, f)
 	}
 	theirs[value.Updates], theirs[value.Candidates] = stated.Value, stated.With
-	r := reading{World: d.World, row: &theirs, source: stated.Source}
+	r := rowReader{World: d.World, row: &theirs, source: stated.Source}
 	r.dates = on(d.dateOfLook(theirs[value.ObservedAt], theirs[value.Learned]))
 	r.looks()
 	for i := range r.facts {

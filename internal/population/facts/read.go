@@ -24,8 +24,8 @@ type Row struct {
 	Grouped bool
 }
 
-// A reading collects the facts of one row. Those without a date have no Dates yet.
-type reading struct {
+// A rowReader collects the facts of one row. Those without a date have no Dates yet.
+type rowReader struct {
 	*World
 	row    *value.Row
 	source Source
@@ -35,7 +35,7 @@ type reading struct {
 
 // read appends a row's facts.
 func (w *World) read(facts []Fact, row *Row) []Fact {
-	r := reading{World: w, row: &row.Row, facts: facts}
+	r := rowReader{World: w, row: &row.Row, facts: facts}
 	isTraffic := row.Row[value.Source] == trafficSource
 	if isTraffic {
 		r.source = Signal
@@ -95,13 +95,13 @@ func (w *World) dateOfLook(observedAt, learned string) int64 {
 	return max(at, timer)
 }
 
-func (r *reading) add(field uint8, stored, with string) {
+func (r *rowReader) add(field uint8, stored, with string) {
 	r.facts = append(r.facts, Fact{Field: field, Source: r.source, Value: stored, With: with, Dates: r.dates})
 }
 
-func (r *reading) isCopy() bool { return r.source == Files || r.source == Configuration }
+func (r *rowReader) isCopy() bool { return r.source == Files || r.source == Configuration }
 
-func (r *reading) setting(field uint8, stored string) {
+func (r *rowReader) setting(field uint8, stored string) {
 	switch field {
 	case value.Source, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
 	case value.Stated:
@@ -147,7 +147,7 @@ func showsNoUpdates(row *value.Row) bool {
 }
 
 // assumptions adds what the source could not see. A copy's list replaces the last one even if it is empty.
-func (r *reading) assumptions() {
+func (r *rowReader) assumptions() {
 	names := AssumedIn(r.row) &^ AssumedNoTCP
 	if r.row[value.Source] == trafficSource {
 		names &^= AssumedLearned | AssumedPath
@@ -164,7 +164,7 @@ func (r *reading) assumptions() {
 }
 
 // looks adds the row's own look at the keys, and those of its seen_before.
-func (r *reading) looks() {
+func (r *rowReader) looks() {
 	at, anchors := r.row[value.ObservedAt], r.row[value.Anchors]
 	switch learned := r.row[value.Learned]; {
 	case anchors == "" && learned == "" && (at == "" || r.source == Signal):
@@ -199,7 +199,7 @@ func (r *reading) looks() {
 }
 
 // look adds one. Beside the learned keys of a signal, the anchors are what the operator says of the image.
-func (r *reading) look(dates Dates, at, anchors, learned string) {
+func (r *rowReader) look(dates Dates, at, anchors, learned string) {
 	look := Fact{Field: fieldKeys, Source: r.source, Value: anchors, With: learned, Dates: dates, written: at}
 	if r.source == Signal && dates == "" {
 		look.Source = Operator

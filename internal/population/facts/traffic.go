@@ -93,7 +93,7 @@ func (d *derivation) assumesSite() bool {
 
 // daysOfTCP returns when the captures showed TCP, and when they left it in doubt. An entry of settings_before gives
 // such a day with both of its dates. All days from the first doubt to the last count.
-func (r *reading) daysOfTCP() (seen, doubted Dates) {
+func (r *rowReader) daysOfTCP() (seen, doubted Dates) {
 	seen = r.dates
 	var doubts []int64
 	position, _ := value.EarlierPosition(value.TCP)
@@ -122,7 +122,7 @@ func (r *reading) daysOfTCP() (seen, doubted Dates) {
 }
 
 // qualifyTraffic marks the facts that were only set, and gives those of TCP their own days.
-func (r *reading) qualifyTraffic() {
+func (r *rowReader) qualifyTraffic() {
 	marks := listedIn(r.row[value.Assumed])
 	seen, doubted := r.daysOfTCP()
 	for i := range r.facts {
@@ -141,7 +141,7 @@ func (r *reading) qualifyTraffic() {
 }
 
 // traffic adds that the resolver was seen at the root. Only for one that fetched the keys does the row assume any.
-func (r *reading) traffic() {
+func (r *rowReader) traffic() {
 	seen := ""
 	if AssumedIn(r.row)&AssumedLearned != 0 {
 		seen = fetchesKeys

@@ -68,7 +68,7 @@ func (b *Behaviour) Undergo(changes []Change, until int64) []Change {
 	return changes
 }
 
-// Set takes over one field of a mend or a change, if that is a setting.
+// Set takes over one field of a promise or a change, if that is a setting.
 func (b *Behaviour) Set(field int, promised *Behaviour) {
 	switch field {
 	case value.RepairAfter:

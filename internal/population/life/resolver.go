@@ -19,7 +19,7 @@ type Resolver struct {
 	Users int64
 	// Opaque is set when the behaviours are only candidates.
 	Opaque bool
-	// Resized is set if its mends change EDNS or MTU, which no promise can.
+	// Resized is set if its Mends change EDNS or MTU, which no promise can.
 	Resized bool
 	// Changing is set if it, or a cache above it, has had other settings.
 	Changing bool
@@ -47,9 +47,9 @@ type Behaviour struct {
 	HasLearned bool
 	// ObservedAt is when Learned, or Anchors if nothing is learned, was observed.
 	ObservedAt int64
-	// Observed is set if that date is given, so that it outranks earlier mends.
+	// Observed is set if that date is given, so that it outranks earlier promises.
 	Observed bool
-	// Confirmed is set if the last observation was AsForecast. That is left out, but its date outranks mends too.
+	// Confirmed is set if the last observation was AsForecast. That is left out, but its date outranks promises too.
 	Confirmed   bool
 	ConfirmedAt int64
 	// SeenBefore holds the observations before that one, sorted by time.

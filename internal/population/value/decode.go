@@ -9,7 +9,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// DecodeCells undoes encoder.cell for all of a group's or a mend's fields.
+// DecodeCells undoes encoder.cell for all of a group's or a promise's fields.
 func DecodeCells(encoded []byte) (fields []Node, err error) {
 	for f, value := range Cells(string(encoded)) {
 		if f >= FieldCount {

@@ -33,7 +33,7 @@ func (e *Earliest) Add(k *Kind, encoded string) {
 	}
 }
 
-// AddCells is Add for all of a group's or a mend's fields.
+// AddCells is Add for all of a group's or a promise's fields.
 func (e *Earliest) AddCells(encoded []byte) {
 	for f, cell := range Cells(string(encoded)) {
 		if f < FieldCount {

@@ -265,10 +265,10 @@ var (
 	FieldNames = NamesOf(Fields[:])
 )
 
-// MendTerms holds the fields that only a mend has.
-var MendTerms = newMendTerms()
+// PromiseTerms holds the fields that only a promise has.
+var PromiseTerms = newPromiseTerms()
 
-func newMendTerms() *Kind {
+func newPromiseTerms() *Kind {
 	terms := recordOf("{from: 30d, add_keys: [K2], share: 90%}",
 		Field{"from", times, optional}, Field{"add_keys", keySets, optional}, Field{"share", shares, optional},
 		Field{"spread_restarts", gaps, optional})

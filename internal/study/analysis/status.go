@@ -121,7 +121,7 @@ func (r *ranking) standings(ctx context.Context) (_ standings, err error) {
 		return nil, err
 	}
 	all := standings{}
-	if !roster.HasMends() && len(f.signalled) == 0 {
+	if !roster.HasPromises() && len(f.signalled) == 0 {
 		return all, nil
 	}
 	if r.Phase != "" {
@@ -144,7 +144,7 @@ func (r *ranking) standings(ctx context.Context) (_ standings, err error) {
 func (f *follower) inShard(number int) (standings, error) {
 	roster := f.run.Job.Roster()
 	load := roster.Listing
-	if roster.HasMends() {
+	if roster.HasPromises() {
 		load = roster.Shard
 	}
 	shard, err := load(number)

@@ -70,8 +70,8 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	for _, source := range sources {
 		o.Files = append(o.Files, File(source))
 	}
-	if added := t.manifest.Mends[len(s.manifest.Mends):]; s.run.Actual && len(added) > 0 {
-		text, err := (&population.Manifest{Mends: added}).YAML()
+	if added := t.manifest.Promises[len(s.manifest.Promises):]; s.run.Actual && len(added) > 0 {
+		text, err := (&population.Manifest{Promises: added}).YAML()
 		if err != nil {
 			return nil, err
 		}

@@ -146,7 +146,7 @@ func (c change) assignments() (all []assignment) {
 // Each is done at some time of its last day, since every resolver restarts.
 func (s *search) mended(c change) (m *population.Manifest, err error) {
 	m, assignments := s.manifest, c.assignments()
-	if len(m.Mends)+len(assignments) > population.MaxMends {
+	if len(m.Promises)+len(assignments) > population.MaxPromises {
 		return nil, nil
 	}
 	for _, a := range assignments {
@@ -166,7 +166,7 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 		if a.fix == spreadRestarts {
 			fields["spread_restarts"] = input.FormatDuration(a.over)
 		}
-		m, err = m.Mended(a.owners, fields)
+		m, err = m.WithPromise(a.owners, fields)
 		if err != nil {
 			return nil, err
 		}

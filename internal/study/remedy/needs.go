@@ -67,7 +67,7 @@ func keepSoonest(tasks map[string][]task) {
 			distinct[t] = true
 		}
 	}
-	if len(distinct) <= population.MaxMends/2 {
+	if len(distinct) <= population.MaxPromises/2 {
 		return
 	}
 	due := map[fix]int{}

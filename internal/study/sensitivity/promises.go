@@ -59,7 +59,7 @@ func (s *study) rankPromisers(ctx context.Context) error {
 // promisers returns the owners that a population's mends name, in an order that only the seed decides.
 func promisers(m *population.Manifest, seed uint64) []string {
 	places := map[string]draw.Key{}
-	for _, mend := range m.Mends {
+	for _, mend := range m.Promises {
 		for _, owner := range mend.Owners {
 			places[owner] = draw.NewKey(seed, []byte(owner))
 		}
@@ -80,9 +80,9 @@ func withCompliance(m *population.Manifest, share string, owners []string) (*pop
 		complies[owner] = true
 	}
 	fewer := *m
-	fewer.Mends = slices.Clone(m.Mends)
-	for i, mend := range fewer.Mends {
-		fewer.Mends[i].Owners = slices.DeleteFunc(slices.Clone(mend.Owners),
+	fewer.Promises = slices.Clone(m.Promises)
+	for i, mend := range fewer.Promises {
+		fewer.Promises[i].Owners = slices.DeleteFunc(slices.Clone(mend.Owners),
 			func(o string) bool { return !complies[o] })
 	}
 	return &fewer, nil

@@ -73,8 +73,8 @@ func ignore(setting) {}
 // A parser turns a file into settings.
 type parser func(source) ([]setting, error)
 
-// reading is a Resolver in the making. Its methods that take a setting are the entries of the tables.
-type reading struct {
+// resolverDraft is a Resolver in the making. Its methods that take a setting are the entries of the tables.
+type resolverDraft struct {
 	Resolver
 	folder *folder
 	Surroundings
@@ -115,27 +115,27 @@ func note(list *[]string, format string, args ...any) {
 	}
 }
 
-func (r *reading) doubtf(format string, args ...any) { note(&r.Doubts, format, args...) }
+func (r *resolverDraft) doubtf(format string, args ...any) { note(&r.Doubts, format, args...) }
 
 // missf doubts what could not be read, and so may hold further anchors.
-func (r *reading) missf(format string, args ...any) {
+func (r *resolverDraft) missf(format string, args ...any) {
 	r.Partial = true
 	r.doubtf(format, args...)
 }
-func (r *reading) remark(text string) { note(&r.Remarks, "%s", text) }
+func (r *resolverDraft) remark(text string) { note(&r.Remarks, "%s", text) }
 
 // unmodelled is for a setting that changes a verdict in a way that a row cannot describe.
-func (r *reading) unmodelled(s setting) {
+func (r *resolverDraft) unmodelled(s setting) {
 	r.doubtf("%s sets %s, which a row cannot describe", s.file, s.name)
 }
 
 // otherRoot is for a setting that sends every query to authoritative servers of its own choice.
-func (r *reading) otherRoot(s setting) {
+func (r *resolverDraft) otherRoot(s setting) {
 	r.doubtf("%s takes the root zone from its %s, which a row cannot describe", s.file, s.name)
 }
 
 // check records a fault in a file, at the given line unless that is 0. It reports whether there was none.
-func (r *reading) check(err error, file string, line int) bool {
+func (r *resolverDraft) check(err error, file string, line int) bool {
 	if err == nil {
 		return true
 	}
@@ -150,12 +150,12 @@ func (r *reading) check(err error, file string, line int) bool {
 	return false
 }
 
-func (r *reading) badValue(s setting) {
+func (r *resolverDraft) badValue(s setting) {
 	r.check(fault.BadInputf("%s is not a value of %s", input.Quote(s.arg(0)), s.name).
 		WithFix("copy the file that the resolver runs with"), s.file, s.line)
 }
 
-func (r *reading) open(name string) (source, bool) {
+func (r *resolverDraft) open(name string) (source, bool) {
 	file, err := r.folder.read(name)
 	if err != nil {
 		r.missf("%s cannot be read: %v", name, err)
@@ -164,7 +164,7 @@ func (r *reading) open(name string) (source, bool) {
 }
 
 // openAll opens the folder's files with one of the given names.
-func (r *reading) openAll(patterns ...string) (files []source) {
+func (r *resolverDraft) openAll(patterns ...string) (files []source) {
 	for _, name := range r.folder.matching(patterns...) {
 		if file, ok := r.open(name); ok {
 			files = append(files, file)
@@ -173,7 +173,7 @@ func (r *reading) openAll(patterns ...string) (files []source) {
 	return files
 }
 
-func (r *reading) parse(file source, parse parser) []setting {
+func (r *resolverDraft) parse(file source, parse parser) []setting {
 	r.folder.noteOddWords(file, anyConfiguration)
 	settings, err := parse(file)
 	if !r.check(err, file.name, 0) {
@@ -183,26 +183,26 @@ func (r *reading) parse(file source, parse parser) []setting {
 }
 
 // include calls read with the file that a setting names.
-func (r *reading) include(s setting, name string, read func(source)) {
+func (r *resolverDraft) include(s setting, name string, read func(source)) {
 	r.includeAll(s, name, noWildcards, read)
 }
 
 // includeAll calls read with each file that matches a pattern.
-func (r *reading) includeAll(s setting, pattern string, kind wildcards, read func(source)) {
+func (r *resolverDraft) includeAll(s setting, pattern string, kind wildcards, read func(source)) {
 	r.eachFile(s, pattern, kind, &r.Doubts, read)
 }
 
 // anchorFiles is includeAll for files that hold only anchors.
-func (r *reading) anchorFiles(s setting, kind wildcards, read func(source)) {
+func (r *resolverDraft) anchorFiles(s setting, kind wildcards, read func(source)) {
 	r.eachFile(s, s.arg(0), kind, &r.anchorDoubts, func(file source) {
 		r.checkAnchorFile(file)
 		read(file)
 	})
 }
 
-func (r *reading) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) }
+func (r *resolverDraft) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) }
 
-func (r *reading) eachFile(s setting, pattern string, kind wildcards, doubts *[]string, read func(source)) {
+func (r *resolverDraft) eachFile(s setting, pattern string, kind wildcards, doubts *[]string, read func(source)) {
 	r.folder.opened++
 	if r.folder.opened > maxOpened { // A search costs about as much as opening a file.
 		r.missf("it is over the limit of %d files", maxOpened)
@@ -228,21 +228,21 @@ func (r *reading) eachFile(s setting, pattern string, kind wildcards, doubts *[]
 func (s setting) isOn() bool  { return s.is("yes", "true", "on", "1", "y", "t") }
 func (s setting) isOff() bool { return s.is("no", "false", "off", "0", "n", "f") }
 
-func (r *reading) flag(s setting) bool {
+func (r *resolverDraft) flag(s setting) bool {
 	if !s.isOn() && !s.isOff() {
 		r.badValue(s)
 	}
 	return s.isOn()
 }
 
-func (r *reading) setEDNS(s setting)     { r.EDNS = r.packetSize(s) }
-func (r *reading) setMaxReply(s setting) { r.MaxReply = r.packetSize(s) }
-func (r *reading) setMaxTTL(s setting)   { r.MaxTTL = max(r.seconds(s), 1) }
-func (r *reading) setMinTTL(s setting)   { r.MinTTL = r.seconds(s) }
-func (r *reading) setHints(s setting)    { r.hints = s }
+func (r *resolverDraft) setEDNS(s setting)     { r.EDNS = r.packetSize(s) }
+func (r *resolverDraft) setMaxReply(s setting) { r.MaxReply = r.packetSize(s) }
+func (r *resolverDraft) setMaxTTL(s setting)   { r.MaxTTL = max(r.seconds(s), 1) }
+func (r *resolverDraft) setMinTTL(s setting)   { r.MinTTL = r.seconds(s) }
+func (r *resolverDraft) setHints(s setting)    { r.hints = s }
 
 // packetSize takes bytes, or Knot's "1232B" and "4K".
-func (r *reading) packetSize(s setting) int {
+func (r *resolverDraft) packetSize(s setting) int {
 	digits, kilo := strings.CutSuffix(strings.TrimSuffix(strings.ToUpper(s.arg(0)), "B"), "K")
 	size, err := strconv.ParseUint(digits, 10, 32)
 	if err != nil {
@@ -256,7 +256,7 @@ func (r *reading) packetSize(s setting) int {
 }
 
 // seconds takes a number, a duration with units, or BIND's "P1D" and "PT12H".
-func (r *reading) seconds(s setting) int64 {
+func (r *resolverDraft) seconds(s setting) int64 {
 	text := strings.ToLower(s.arg(0))
 	if period, iso := strings.CutPrefix(text, "p"); iso {
 		days, clock, _ := strings.Cut(period, "t")
@@ -274,7 +274,7 @@ func (r *reading) seconds(s setting) int64 {
 }
 
 // disableAlgorithms doubts a resolver that has switched off an algorithm which the root may use.
-func (r *reading) disableAlgorithms(s setting, names []string) {
+func (r *resolverDraft) disableAlgorithms(s setting, names []string) {
 	const oldestInUse = 8 // RSASHA256
 	for _, name := range names {
 		if number, err := dnskey.ParseAlgorithm(name); err == nil && number >= oldestInUse {

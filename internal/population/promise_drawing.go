@@ -10,9 +10,9 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// A promise is a mend as it is drawn for one resolver.
-type promise struct {
-	*boundMend
+// A drawnPromise is a promise as it is drawn for one resolver.
+type drawnPromise struct {
+	*boundPromise
 	// from is keyset.Always if it has no date.
 	from int64
 	keys keyset.Keys
@@ -26,45 +26,45 @@ type promise struct {
 	images bool
 }
 
-// Every mend has the same draws, so a resolver is mended at one visit, and the same ones are left out each time.
-var purposeMend = draw.NewPurpose("population.mends")
+// Every promise has the same draws, so a resolver is seen to at one visit, and the same ones are left out each time.
+var purposePromise = draw.NewPurpose("population.mends")
 
-var purposeMendInstalls = draw.NewPurpose("population.mends.installs")
+var purposePromiseInstalls = draw.NewPurpose("population.mends.installs")
 
-var purposeMendDelay = draw.NewPurpose("population.mends.delay")
+var purposePromiseDelay = draw.NewPurpose("population.mends.delay")
 
-// mendsFor returns a bit for each mend that names a resolver's owner.
-func (s *Shard) mendsFor(i int, key draw.Key) uint64 {
-	if len(s.roster.mends) == 0 {
+// promisesFor returns a bit for each promise that names a resolver's owner.
+func (s *Shard) promisesFor(i int, key draw.Key) uint64 {
+	if len(s.roster.promises) == 0 {
 		return 0
 	}
 	var buf [64]byte
-	return s.roster.mendsOf[string(s.appendContact(buf[:0], i, key))]
+	return s.roster.promisesOf[string(s.appendContact(buf[:0], i, key))]
 }
 
-// promises appends what some mends promise for one resolver, in order of date. A copy of a promise that its
+// drawPromises appends what some promises come to for one resolver, in order of date. A copy of a promise that its
 // owner has made before postpones others like any, but never counts itself. So it brings back no date that has slipped.
-func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
-	for m := 0; mends>>m != 0; m++ {
-		if mends>>m&1 == 0 {
+func (s *Shard) drawPromises(all []drawnPromise, named uint64, key draw.Key) []drawnPromise {
+	for m := 0; named>>m != 0; m++ {
+		if named>>m&1 == 0 {
 			continue
 		}
-		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always, share: draw.Billion}
+		p := drawnPromise{boundPromise: &s.roster.promises[m], from: keyset.Always, share: draw.Billion}
 		d := drawing{program: s.roster.program, roster: s.roster, recipe: &p.recipe, key: key}
-		original, applies := bits.TrailingZeros64(mends&p.copies), true
+		original, applies := bits.TrailingZeros64(named&p.copies), true
 		if p.terms != 0 {
-			terms := d.at(p.terms, key.For(purposeMend))
+			terms := d.at(p.terms, key.For(purposePromise))
 			applies = d.applies(terms, termShare)
 			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
 			p.share = d.number(d.child(terms, termShare), p.share)
 			if over := d.number(d.child(terms, termSpread), 0); over > 0 {
-				p.spreads, p.delay = true, int64(key.For(purposeMendDelay).At(0)%uint64(over))
+				p.spreads, p.delay = true, int64(key.For(purposePromiseDelay).At(0)%uint64(over))
 			}
 		}
 		if len(p.fields) > 0 {
 			d.settings(&p.values)
 			// These join the resolver's own installs, so they must not repeat the draws of those, or of each other.
-			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(original)))
+			d.key = draw.Key(key.For(purposePromiseInstalls).At(int64(original)))
 			p.values.Anchors = d.keys(d.field(value.Anchors), p.values.Anchors)
 			d.installs(&p.values)
 		}
@@ -83,19 +83,19 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 	return all
 }
 
-// mend applies some mends to a resolver that has been drawn, and the changes that it is known to have had.
-// It returns the plan's first second in which any of the mends makes a difference, or keyset.Never.
-func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
+// keepPromises applies some promises to a resolver that has been drawn, and the changes that it is known to have had.
+// It returns the plan's first second in which any of the promises makes a difference, or keyset.Never.
+func (s *Shard) keepPromises(d *drawing, r *Resolver, named uint64) (first int64) {
 	first = keyset.Never
-	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
-	promises, timeline := s.promises(room[:0], mends, r.Key), s.roster.timeline
-	versions, known := d.versions()
+	var room [4]drawnPromise // Few owners promise more, and millions of resolvers must not each allocate.
+	promises, timeline := s.drawPromises(room[:0], named, r.Key), s.roster.timeline
+	courses, known := d.courses()
 	var forwarders uint64
 	if r.Opaque {
 		forwarders = d.assumedForwarders()
 	}
 	for k := range r.Behaviours {
-		candidate, v := k/len(versions), &versions[k%len(versions)]
+		candidate, v := k/len(courses), &courses[k%len(courses)]
 		if forwarders>>candidate&1 == 1 {
 			continue // What its owner does is no help to a forwarder.
 		}
@@ -133,7 +133,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 }
 
 // spread delays a resolver's own installs and scheduled restarts, apart from those that are over.
-func (p *promise) spread(b *Behaviour) (from int64) {
+func (p *drawnPromise) spread(b *Behaviour) (from int64) {
 	if !p.spreads {
 		return keyset.Never
 	}
@@ -151,7 +151,7 @@ func (p *promise) spread(b *Behaviour) (from int64) {
 }
 
 // install adds the promised installs to a resolver's own. Anchors are one more.
-func (p *promise) install(b *Behaviour) (first int64) {
+func (p *drawnPromise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
 	if p.images {
@@ -174,7 +174,7 @@ func (p *promise) install(b *Behaviour) (first int64) {
 
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
 // has no use for them.
-func (p *promise) change(b *Behaviour, d *drawing) (at int64) {
+func (p *drawnPromise) change(b *Behaviour, d *drawing) (at int64) {
 	was := b.At(keyset.Never)
 	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.Outranked(p.from)
 	m.Then.Mends = nil
@@ -200,7 +200,7 @@ func (p *promise) change(b *Behaviour, d *drawing) (at int64) {
 	return m.At
 }
 
-func undatedKeys(promises []promise) (keys keyset.Keys) {
+func undatedKeys(promises []drawnPromise) (keys keyset.Keys) {
 	for p := range promises {
 		if promises[p].from == keyset.Always {
 			keys |= promises[p].keys

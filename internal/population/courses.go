@@ -14,8 +14,8 @@ const MaxBehaviours = 255
 
 const maxSetups = 16
 
-// A version is one course that settings_before allows. Each candidate has a behaviour for every version.
-type version struct {
+// A course is one past that settings_before allows. Each candidate has a behaviour for every course.
+type course struct {
 	setup
 	timing
 	// risk is zero, or the gap of a change for which this course takes the worst.
@@ -32,14 +32,14 @@ type setup struct {
 	holds  keyset.Span
 }
 
-var onlyVersion = []version{{setup: setup{holds: life.AllTime}}}
+var onlyCourse = []course{{setup: setup{holds: life.AllTime}}}
 
-// versions begins with the latest setup, in which the other settings are worse for as long as they can be.
+// courses begins with the latest setup, in which the other settings are worse for as long as they can be.
 // They cover all that the resolver may have been from the second known on.
-func (d *drawing) versions() (all []version, known int64) {
+func (d *drawing) courses() (all []course, known int64) {
 	list := d.field(value.SettingsBefore)
 	if list.count == 0 {
-		return onlyVersion, keyset.Always
+		return onlyCourse, keyset.Always
 	}
 	timings := d.timings(list)
 	setups, known := d.setups(list)
@@ -52,12 +52,12 @@ func (d *drawing) versions() (all []version, known int64) {
 		}
 		for _, gap := range gaps {
 			for _, t := range timings {
-				all = append(all, version{setup: s, timing: t, risk: gap})
+				all = append(all, course{setup: s, timing: t, risk: gap})
 			}
 		}
 	}
 	if gap := d.forwarderGap(list); gap != (keyset.Span{}) {
-		all = append(all, version{setup: setup{holds: gap}, risk: gap, cutOff: true})
+		all = append(all, course{setup: setup{holds: gap}, risk: gap, cutOff: true})
 	}
 	return all, max(known, d.knownFrom())
 }
