@@ -45,11 +45,16 @@ func (c *Census) BeginAt(s *load.Schedule, second int64) {
 	c.AmpleUntil = second
 	clear(c.Unsure)
 	for _, from := range [][]int64{c.ShortFrom, c.MostFrom, c.OverFrom} {
-		for i := range from {
-			from[i] = max(from[i], second)
-			if from[i] >= s.SpanOf(i-1).To {
-				from[i] = keyset.Never
-			}
+		TakeBack(from, s, second)
+	}
+}
+
+// TakeBack does so in one list like ShortFrom.
+func TakeBack(from []int64, s *load.Schedule, second int64) {
+	for i := range from {
+		from[i] = max(from[i], second)
+		if from[i] >= s.SpanOf(i-1).To {
+			from[i] = keyset.Never
 		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -32,17 +34,28 @@ func (t *trial) open() bool {
 // confirmation holds the further lotteries of one rehearsal.
 type confirmation struct {
 	*Rehearsal
-	solved *solution
+	solved  *solution
+	guesses guesses
+	// mu is held while a lottery is taken into phases and trials, and by a guess that reads them.
+	mu     sync.Mutex
 	phases []report.Phase
 	trials []*trial
 	// stakes holds the largest. All but the last are worth replaying.
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
-	calmUntil int64
+	// ownCalmUntil is when the records' lottery first did.
+	calmUntil, ownCalmUntil int64
 }
 
-func (r *Rehearsal) confirm(ctx context.Context, s *solution, phases []report.Phase) error {
-	c := confirmation{Rehearsal: r, solved: s, phases: phases, calmUntil: keyset.Always}
+func (r *Rehearsal) newConfirmation(s *solution) *confirmation {
+	all := guesses{latest: map[int]*guess{}, group: parallel.NewGroup()}
+	return &confirmation{Rehearsal: r, solved: s, guesses: all, calmUntil: keyset.Always}
+}
+
+// confirm takes back each go among the records' phases that does not stand.
+func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) error {
+	r, s := c.Rehearsal, c.solved
+	c.phases = phases
 	for i := max(slices.Index(s.shortOfMost(), true)-1, 0); i < len(phases); i++ {
 		if p := &phases[i]; p.Decision == report.Go {
 			if p.Played == nil {
@@ -61,8 +74,11 @@ func (r *Rehearsal) confirm(ctx context.Context, s *solution, phases []report.Ph
 		c.stakes = stakes[:1+mostReplayed(r.Job.roster.Len())]
 		err = c.want(ctx, &further{held: s.held, judged: phases})
 	}
+	if err == nil && c.goesOn() {
+		c.ownCalmUntil, err = c.firstDrop(s.held)
+	}
 	for err == nil && c.goesOn() {
-		err = c.holdMore(ctx)
+		err = c.holdNext(ctx)
 	}
 	return err
 }
@@ -76,36 +92,34 @@ func (c *confirmation) goesOn() bool {
 // Those count too, since more load can do less harm: it may scatter resolvers that would else have stayed in step.
 func (s *solution) loads() int { return 1 + max(s.Census.Candidates, 1) }
 
-// holdMore plays the next lotteries, and takes them in order. So it does not matter how many were played at once.
-func (c *confirmation) holdMore(ctx context.Context) error {
-	last := c.trials[len(c.trials)-1]
-	batch, err := c.playNext(ctx, last)
-	if err == nil && c.goesFirst(last) {
-		c.calmUntil, err = c.firstDrop(&batch[0])
+// holdNext takes one more lottery.
+func (c *confirmation) holdNext(ctx context.Context) error {
+	f, err := c.next(ctx)
+	if err == nil && c.findsCalm() {
+		c.calmUntil, err = c.firstDrop(f.held)
 	}
-	for i := 0; i < len(batch) && err == nil; i++ {
-		trials := slices.Clone(c.trials)
-		for _, t := range trials {
-			c.take(t, &batch[i])
-		}
-		err = c.poolLuck(&batch[i])
-		if err == nil {
-			err = c.want(ctx, &batch[i])
-		}
-		if slices.ContainsFunc(trials, func(t *trial) bool { return t.report.Decision != report.Go }) {
-			break // The others might have ended sooner.
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.trials {
+		c.take(t, f)
+	}
+	if err := c.poolLuck(f); err != nil {
+		return err
+	}
+	return c.want(ctx, f)
 }
 
-// goesFirst reports whether the next lottery is the first with more load than the records'.
-func (c *confirmation) goesFirst(last *trial) bool {
+// findsCalm reports whether the next lottery is the first with more load than the records'.
+func (c *confirmation) findsCalm() bool {
+	last := c.trials[len(c.trials)-1]
 	return last.report.Played.Lotteries == 1 && c.solved.Census.Doubtful[last.phase]
 }
 
 // firstDrop returns the second of a lottery's, or else its end.
-func (c *confirmation) firstDrop(f *further) (int64, error) {
+func (c *confirmation) firstDrop(f held) (int64, error) {
 	shares, err := load.Decode(c.Job.schedule, f.Shares...)
 	if err != nil {
 		return 0, err

@@ -25,72 +25,71 @@ type further struct {
 
 // further returns the play of one, through so many phases. None of its queries is dropped before calmUntil.
 // If that spares little, it begins where the records' play does, as an early one has guessed.
-func (r *Rehearsal) further(s *solution, number, phases int, calmUntil int64) *Play {
-	j, kind := r.Job, number%s.loads()
+func (c *confirmation) further(number, phases int, calmUntil int64) *Play {
+	s := c.solved
+	kind := number % s.loads()
 	p := &Play{
 		Lottery: load.Lottery{Number: number, Most: kind == 1, Candidate: max(kind-1, 0)}, ShortFrom: s.mostFrom(),
-		Terms: s.Census.Terms, Hopeless: phases, Cramped: r.Cramped,
+		Terms: s.Census.Terms, Hopeless: phases, Cramped: c.Cramped,
 	}
 	if p.Lottery.Most {
 		p.Terms.LeftOpen, p.Unsure = s.Census.MostLeftOpen, s.Census.Unsure[:1+phases]
 	}
-	spared := keyset.Span{From: slices.Min(s.Census.ShortFrom), To: calmUntil}
-	if spared.From < spared.To && census.Fetches(j.root.Timeline, spared) < worthWaiting {
-		calmUntil = spared.From
+	if !c.spares(calmUntil) {
+		calmUntil = min(calmUntil, slices.Min(s.Census.ShortFrom))
 	}
-	for i := range p.ShortFrom {
-		p.ShortFrom[i] = max(p.ShortFrom[i], calmUntil)
-		if p.ShortFrom[i] >= j.schedule.SpanOf(i-1).To {
-			p.ShortFrom[i] = keyset.Never
-		}
-	}
+	census.TakeBack(p.ShortFrom, c.Job.schedule, calmUntil)
 	p.ShortFrom = p.ShortFrom[:1+phases]
 	return p
 }
 
-// worthWaiting is in census.Fetches.
-const worthWaiting = worthDismissing / 4
-
-// playNext plays and judges the next few side by side, through the phase of the last trial.
-func (c *confirmation) playNext(ctx context.Context, last *trial) ([]further, error) {
-	first, count := last.report.Played.Lotteries, 1
-	if !c.goesFirst(last) {
-		count = min(last.wanted-first, max(c.abreast(true), len(c.early.plays)))
-	}
-	hopeless := slices.IndexFunc(c.phases[:last.phase+1], func(p report.Phase) bool { return p.Decision != report.Go })
-	batch := make([]further, count)
-	return batch, parallel.Limited(ctx, count, count, func(ctx context.Context, i int) error {
-		p := c.further(c.solved, first+i, last.phase+1, c.calmUntil)
-		if hopeless >= 0 {
-			p.Hopeless = hopeless
-		}
-		p, err := c.hold(ctx, c.Job.catchUp(ctx, p, c.early.of(first+i)), nil, nil)
-		if err != nil {
-			return err
-		}
-		batch[i] = further{held: c.Job.outcome(p), lottery: p.Lottery, judged: c.phases}
-		return c.judgeFurther(ctx, &batch[i])
-	})
+// spares reports whether it pays to begin at some second, and not where the records' play does.
+func (c *confirmation) spares(calmUntil int64) bool {
+	const worthWaiting = worthDismissing / 4
+	spared := keyset.Span{From: slices.Min(c.solved.Census.ShortFrom), To: calmUntil}
+	return spared.From < spared.To && census.Fetches(c.Job.root.Timeline, spared) >= worthWaiting
 }
 
-// judgeFurther has all the rounds held that the lottery calls for.
-func (c *confirmation) judgeFurther(ctx context.Context, f *further) error {
+// order returns the play of a lottery, through the last phase that wants it.
+func (c *confirmation) order(number int, calmUntil int64) *Play {
+	phases := 0
+	for _, t := range c.trials {
+		if t.wanted > number {
+			phases = t.phase + 1
+		}
+	}
+	p := c.further(number, phases, calmUntil)
+	if i := slices.IndexFunc(c.phases[:phases], func(p report.Phase) bool { return p.Decision != report.Go }); i >= 0 {
+		p.Hopeless = i
+	}
+	return p
+}
+
+// judgeFurther has all the rounds held that a lottery calls for.
+func (c *confirmation) judgeFurther(ctx context.Context, p *Play) (*further, error) {
+	f := &further{held: c.Job.outcome(p), lottery: p.Lottery, judged: c.phases}
 	if !slices.ContainsFunc(slices.Concat(f.Played, c.solved.Played[:len(f.Played)]), (*playedPhase).dropped) {
-		return nil
+		return f, nil
 	}
 	task := c.Job.provisionalTask(f.Shares, f.lottery)
 	result, err := c.round(ctx, task)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.judged = c.Job.reports(task, result)
 	g := c.Job.newGamble(f.Played, 0, f.judged, result.tallies)
 	g.Pooled = true
-	f.luck, err = c.wager(ctx, task, g, c.stakes[:min(len(c.stakes), mostPooled)])
-	if err == nil && slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) }) {
-		err = c.findSwings(ctx, f)
-	}
-	return err
+	c.mu.Lock()
+	swings := slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) })
+	c.mu.Unlock()
+	return f, parallel.Limited(ctx, 2, min(2, c.abreast(true)), func(ctx context.Context, i int) (err error) {
+		if i == 0 {
+			f.luck, err = c.wager(ctx, task, g, c.stakes[:min(len(c.stakes), mostPooled)])
+		} else if swings {
+			err = c.findSwings(ctx, f)
+		}
+		return err
+	})
 }
 
 // poolLuck takes a go back if one of the very largest breaks a limit more than once in a hundred, over all the

@@ -58,7 +58,6 @@ type Rehearsal struct {
 	told  told
 	// stakes is nil until it is needed.
 	stakes []stake
-	early  earlyPlays
 }
 
 // Run returns the report and the shares of each phase from the first.
@@ -67,16 +66,16 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	r.early = earlyPlays{group: parallel.NewGroup()}
-	defer r.early.dismiss()
+	c := r.newConfirmation(solved)
+	defer c.guesses.dismiss()
 	if slices.Contains(solved.Census.Doubtful, true) { // That with the most load is then nearly sure, and the longest.
-		r.beginEarly(ctx, solved, 1)
+		c.beginEarly(ctx, 1)
 	}
 	if err := r.solve(ctx, solved); err != nil {
 		return nil, nil, err
 	}
 	if slices.ContainsFunc(solved.Played, (*playedPhase).dropped) {
-		r.beginEarly(ctx, solved, mostEarly)
+		c.beginEarly(ctx, mostEarly)
 	}
 	r.enter(Judging)
 	task := r.Job.NewTask(solved.Shares, r.FirstPhase)
@@ -94,11 +93,11 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	}
 	if confirms {
 		r.tellNoGo(phases[r.FirstPhase:])
-		if err := r.confirm(ctx, solved, phases); err != nil {
+		if err := c.confirm(ctx, phases); err != nil {
 			return nil, nil, err
 		}
 	}
-	r.early.dismiss()
+	c.guesses.dismiss()
 	skipped := r.FirstPhase - task.firstPhase
 	if err := r.tryOtherHours(ctx, solved, phases[skipped:], result.tallies[skipped:]); err != nil {
 		return nil, nil, err
