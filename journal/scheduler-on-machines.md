@@ -28,3 +28,7 @@ The run with faults was void, because its script killed both coordinators.
 - A calm run shed two or three slow workers, at 0.4 to 0.8 s each.
 - The censuses took 1.0 s, a third of it in the leader's tally.
 - One round of verdicts waited 0.6 s of its 1.1 for nine shards on a stalled machine.
+
+## A second look
+
+The fixes that followed were never timed on machines. What does a `go` now wait for, and what does losing a tenth of the workers and the leader add? The cluster is the same.
