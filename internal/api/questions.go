@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
@@ -96,7 +97,7 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 	q := readQuery(r)
 	asked := analysis.OwnersQuery{
 		Phase: q.text("phase"), Cause: q.text("cause"), Lasting: q.flag("lasting"), Examples: q.examples(),
-		Now: time.Now().UTC().Truncate(24 * time.Hour),
+		Now: journal.DayOf(time.Now()),
 	}
 	seed := q.text("seed")
 	if err := q.err(); err != nil {

@@ -131,7 +131,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 			return err
 		}
 		if dryRun {
-			return a.print(tried.preview, func(s *screen) { drawPreview(s, tried.preview) })
+			return a.print(tried.preview, func(s *screen) { a.drawPreview(s, tried.preview) })
 		}
 		a.notef("The amendment is saved.")
 		run, err = a.awaitIfAdvancing(ctx, svc, run, noWait)

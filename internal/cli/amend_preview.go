@@ -22,7 +22,7 @@ func (p *previewer) Amend(ctx context.Context, request service.AmendRequest) (_ 
 	return journal.Run{Inputs: p.preview.Inputs}, err
 }
 
-func drawPreview(s *screen, p service.Preview) {
+func (a *app) drawPreview(s *screen, p service.Preview) {
 	drawEntries(s, p.Run, p.Entries)
 	drawList(s, "Changed values", p.Values, func(e population.Edit) string {
 		switch {
@@ -52,6 +52,11 @@ func drawPreview(s *screen, p service.Preview) {
 	} else if p.Irreversible != "" {
 		s.line()
 		s.textf("The step %s would need no reason, if the steps keep their planned dates.", p.Irreversible)
+	}
+	if p.Forecast != "" {
+		a.suggest(s, try("the amended run in full", "report", p.Forecast),
+			try("who would fare otherwise", "diff", p.Run, p.Forecast),
+			try("when you are done with that branch", "delete", p.Forecast))
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 type brief struct {
 	*view
 	studies
-	draws   []*draws
+	Drawn   []*draws
 	Release string
 	Written time.Time
 }
@@ -57,7 +57,7 @@ func (b brief) Assumptions() []string {
 	if !b.Check.OK {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
 	}
-	for _, d := range b.draws {
+	for _, d := range b.Drawn {
 		all = append(all, fmt.Sprintf("Several guesses could be wrong at once. %s, %s.", d.Premise, d.Chances))
 	}
 	for _, a := range slices.Backward(b.Report.Amendments) {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -38,24 +39,31 @@ func (s *sweepView) Draws() *draws {
 	return d
 }
 
-// RangeCharts has one for each range, with a lane for each decision and a dot for each draw.
+// RangeCharts has one for each range, with a lane for each decision and a dot for each draw. Within its lane
+// a dot stands at its place in the next range, so that it hides no other.
 func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
-	const margin = 4
+	const margin, spread = 4, 0.6
 	for _, v := range s.Variants {
 		standing := v.Standing()
 		lane := slices.Index(decisionLanes, standing.Text)
-		for _, place := range sweep.Places(v.Variant) {
+		places := sweep.Places(v.Variant)
+		for k, place := range places {
+			var lift float64
+			if len(places) > 1 {
+				lift = spread * (places[(k+1)%len(places)].At - 0.5)
+			}
 			i := slices.IndexFunc(charts, func(c *chart.Chart) bool { return c.Title == place.Name })
 			if i < 0 {
 				i, charts = len(charts), append(charts, &chart.Chart{
-					Title: place.Name, Height: lanePixels * len(decisionLanes), Scale: chart.Lanes(decisionLanes),
+					Title: place.Name, Height: 2 * lanePixels * len(decisionLanes),
+					Scale: chart.Lanes(decisionLanes),
 					Times: []chart.Tick{{At: margin, Label: place.Low}, {At: 100 - margin, Label: place.High}},
 				})
 			}
 			if c := charts[i]; lane >= 0 {
 				c.Dots = append(c.Dots, chart.Dot{
 					Class: standing.Class, Tip: tip(v.Settings, standing.Text+standing.Where),
-					X: chart.Percent(margin + (100-2*margin)*place.At), Y: c.Scale.Y(float64(lane)),
+					X: chart.Percent(margin + (100-2*margin)*place.At), Y: c.Scale.Y(float64(lane) - lift),
 				})
 			}
 		}
@@ -63,7 +71,8 @@ func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
 	return charts
 }
 
-// drawsOf returns the finished sweeps that drew from a run's very inputs, the newest first.
+// drawsOf returns the finished sweeps that drew from a run's very inputs, the least hopeful first. Of those with
+// the same ranges it keeps the largest.
 func drawsOf(ctx context.Context, svc service.Service, run journal.Run) (all []*draws, _ error) {
 	runs, err := svc.Runs(ctx)
 	for _, listed := range sweepsAmong(runs) {
@@ -76,5 +85,10 @@ func drawsOf(ctx context.Context, svc service.Service, run journal.Run) (all []*
 			all = append(all, d)
 		}
 	}
+	slices.SortStableFunc(all, func(a, b *draws) int {
+		return cmp.Or(strings.Compare(a.Premise, b.Premise), b.Chances.Count-a.Chances.Count)
+	})
+	all = slices.CompactFunc(all, func(a, b *draws) bool { return a.Premise == b.Premise })
+	slices.SortStableFunc(all, func(a, b *draws) int { return cmp.Compare(a.Chances.Share, b.Chances.Share) })
 	return all, err
 }

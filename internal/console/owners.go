@@ -39,7 +39,7 @@ type rankingKey struct {
 
 func (p *pages) owners(ctx context.Context, v *view, query request) (page, error) {
 	asked := analysis.OwnersQuery{Phase: query.Get("phase"), Cause: query.Get("cause"), Lasting: query.Has("lasting")}
-	asked.Now = time.Now().UTC().Truncate(24 * time.Hour)
+	asked.Now = journal.DayOf(time.Now())
 	place, err := readPager(query.Values)
 	if err != nil {
 		return page{}, err

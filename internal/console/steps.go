@@ -163,7 +163,7 @@ func runStanding(run journal.Run, p *plan.Plan) standing {
 		decided.Text += " so far"
 	}
 	if len(run.Overdue) > 0 {
-		decided.Where += " · " + run.Overdue[0].Step + " is overdue"
+		decided.Where += " (" + run.Overdue[0].Step + " is overdue)"
 	}
 	if run.Model != jobs.Model {
 		decided.Where += " (model " + run.Model + ")"

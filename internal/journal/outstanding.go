@@ -14,8 +14,11 @@ func (r Run) Today(now time.Time) time.Time {
 		return time.Time{}
 	}
 	dates := []time.Time{now, r.LastObserved, r.Phases[r.Saved].From}
-	return slices.MaxFunc(dates, time.Time.Compare).UTC().Truncate(24 * time.Hour)
+	return DayOf(slices.MaxFunc(dates, time.Time.Compare))
 }
+
+// DayOf returns the start of a moment's day in UTC. Questions that give it for the time stay the same all day.
+func DayOf(moment time.Time) time.Time { return moment.UTC().Truncate(24 * time.Hour) }
 
 // OverdueAt lists the steps that are not saved, although their day is over.
 func (r Run) OverdueAt(now time.Time) (overdue []report.Overdue) {

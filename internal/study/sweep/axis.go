@@ -171,7 +171,10 @@ func parseSpan(item string) (*span, error) {
 	for _, s := range scales {
 		low, lowErr := s.parse(lowText)
 		high, highErr := s.parse(highText)
-		if lowErr != nil || highErr != nil {
+		if err := cmp.Or(lowErr, highErr); err != nil {
+			if lowErr == nil || highErr == nil { // The end that it reads says what the other should be.
+				cause = fault.From(err).Message
+			}
 			continue
 		}
 		if _, err := s.parseStride(strideText); hasStride && err != nil {

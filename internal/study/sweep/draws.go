@@ -52,8 +52,12 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 		}
 	}
 	var variants []*Variant
-	known := map[string]*Variant{}
+	known := map[string]*Variant{} // It has each by its settings, and by its inputs, which other settings may give too.
 	for n, settings := range combinations {
+		if v := known[describe(settings)]; v != nil {
+			v.drawn++
+			continue
+		}
 		v, err := b.variantOf(grid, settings)
 		if err != nil {
 			return nil, err
@@ -67,6 +71,7 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 			known[inputs] = v
 			variants = append(variants, v)
 		}
+		known[describe(settings)] = known[inputs]
 		known[inputs].drawn++
 	}
 	return variants, nil
