@@ -23,6 +23,13 @@ Only the last was built.
 
 **The checks, after those fixes.** Of 950 fresh inputs of eleven kinds, none has one key with two results, and 949 keep their earlier keys. In the other (3389), the change is the run's first date and falls on the phase's end, which a phase's key covers, as it does for a new rate. 131 fresh inputs equal the plain scheduler, and so do 7 of 8 with over 20,000 resolvers; the eighth was stopped after 80 s. Before the last two fixes, so did 399 of 400 (262 or more with drops; the other was too slow for the plain scheduler), and 2,500 equalled single steps.
 
+**A second look** found four rules that forgot the layout before (bugs/a-layout-forgot-the-one-before.md), and settled two leads.
+
+- In case 3389 the phase gets another key, since everybody begins again in its last second and sends nothing. Its records stay, and the test now demands that of every earlier phase. Moving the first date past the change would have had everybody begin in the new layout, and so meet it at once.
+- A first `max_reply` over 1,452 bytes gives rows from captures a candidate that loses fragments. That leaves their own records alone, and raises `needed`. But a row that had no other candidate becomes opaque, so its clients are `unknown` before the change too, and the earlier digests move. Dating that doubt instead would make every such row `unknown` whenever a large set is served, where the candidates nearly always agree. A cache that is opaque only from a date would be new to the rules. So it stays, on the safe side, and the manual says so.
+
+After those fixes, 600 fresh inputs kept their earlier digests, and 500 plays that were cut short contradicted no whole play. A storm of 67,000 resolvers with four layouts had the same reports in one process and on three workers.
+
 **Cost.** With a site that arrives in mid-plan, on eight shared cores and one run each, the earlier phases' reports were the same byte for byte:
 
 | Input | Core-seconds without | With |

@@ -148,8 +148,10 @@ func (r *record) checkLosses(preview service.Preview, request service.AmendReque
 			r.Errorf("%v is lost without a retraction", lost)
 		}
 	}
-	if row["observed_at"] != nil && len(preview.Entries) > 0 && preview.Lost.Count == 0 {
-		r.Errorf("the retraction of %v loses nothing", row)
+	// That a signal does not show how the anchors are updated is no fact.
+	saysNothing := row["source"] == "signal" && row["updates"] == "opaque" && row["stated"] != nil && len(row) == 5
+	if row["observed_at"] != nil && !saysNothing && len(preview.Entries) > 0 && preview.Lost.Count == 0 {
+		r.Errorf("the retraction of %v loses nothing: %s\n%s", row, encoded(preview), r.story())
 	}
 }
 
