@@ -56,7 +56,10 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 			}
 		}
 	default:
-		err = c.Sharpen(j.schedule.Timeline, func(census.Look) bool { return true }, count)
+		closer := func(look census.Look) (*census.Census, error) {
+			return recall(ctx, r.Shelf, j.lookKey(look), func() (*census.Census, error) { return count(look) })
+		}
+		err = c.Sharpen(j.schedule.Timeline, func(census.Look) bool { return true }, closer)
 	}
 	if err == nil {
 		err = r.countWhole(ctx, c)

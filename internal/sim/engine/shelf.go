@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 )
 
@@ -41,6 +42,24 @@ func keep(shelf Shelf, key Key, item any) {
 	if shelf != nil {
 		shelf.Keep(key, must.Have(json.Marshal(item)))
 	}
+}
+
+// recall returns the item for a key, which it computes and keeps unless the shelf has it.
+func recall[T any](ctx context.Context, shelf Shelf, key Key, compute func() (T, error)) (T, error) {
+	if kept := fetch[T](ctx, shelf, key); len(kept) > 0 {
+		return kept[0], nil
+	}
+	item, err := compute()
+	if err == nil {
+		keep(shelf, key, item)
+	}
+	return item, err
+}
+
+// lookKey is that of a closer look. What it finds in its views depends on no later phase.
+func (j *Job) lookKey(look census.Look) Key {
+	last := max(len(look.Views)-2, 0)
+	return sha256.Sum256(look.Append(append([]byte("look"), j.keys[last][:]...)))
 }
 
 func (j *Job) censusKey() Key {
