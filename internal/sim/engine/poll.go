@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/report"
 )
 
@@ -16,10 +17,12 @@ import (
 // cost: no verdict and no decision rests on it. It is the same on every machine.
 //
 // It takes each resolver with a chance that follows its users, and so all the large ones. Each counts with the users
-// that it stands for, and a quarter more: a false alarm costs only a round.
+// that it stands for.
 type poll struct {
 	// Grain is the fewest users that any stands for.
 	Grain int64
+	// Wary adds a quarter, for a caller whom a false alarm costs only a round.
+	Wary bool
 }
 
 var purposePoll = draw.NewPurpose("poll")
@@ -39,7 +42,10 @@ func (p *poll) do(_ context.Context, t *thread, position int) (any, error) {
 				continue
 			}
 			shard.Draw(i, &t.drawn)
-			t.drawn.Users = max(own, p.Grain) + max(own, p.Grain)/4
+			t.drawn.Users = max(own, p.Grain)
+			if p.Wary {
+				t.drawn.Users += t.drawn.Users / 4
+			}
 			if err := t.judge(); err != nil {
 				return err
 			}
@@ -51,14 +57,25 @@ func (p *poll) do(_ context.Context, t *thread, position int) (any, error) {
 
 // foretell is judge by the poll. The plan must have limits.
 func (r *Rehearsal) foretell(ctx context.Context, task *Task) ([]report.Phase, error) {
-	const toBreach, fewest, most, positions = 100, 1 << 10, 1 << 14, 64
+	const toBreach, fewest, most = 100, 1 << 10, 1 << 14
 	j := r.Job
 	users, err := j.roster.Users()
 	if err != nil {
 		return nil, err
 	}
 	size := min(max(toBreach*input.Whole/max(j.plan.Limits.UsersFailingPPB, 1), fewest), most)
-	return r.judgeSome(ctx, task.with(&poll{max(users/size, 1)}, min(j.Shards(), positions)))
+	return r.judgeSome(ctx, task.with(&poll{max(users/size, 1), true}, min(j.Shards(), pollPositions)))
+}
+
+const pollPositions = 64
+
+// Poll estimates the limits of a plan that has some, against a root that drops nothing. It works in this process.
+// Each resolver with fewer users than a grain has its chance to stand for one. The reports have no right counts of
+// resolvers. They may guide a search, but decide nothing.
+func (j *Job) Poll(ctx context.Context, grain int64, threads int) ([]report.Phase, error) {
+	task := j.provisionalTask(j.NewTask(nil, 0).shares, load.Lottery{})
+	r := j.rehearsal(Options{Threads: threads})
+	return r.judgeSome(ctx, task.with(&poll{Grain: grain}, min(j.Shards(), pollPositions)))
 }
 
 // judgeSome returns the reports for a task that counts only some resolvers, as if all the others validated.

@@ -7,14 +7,14 @@ import (
 	"halvard.example/rollcall/internal/base/testsize"
 )
 
-func TestAPartOfThePopulationRulesOutOnlyDatesThatMissByFar(t *testing.T) {
+func TestAPollRulesOutOnlyDatesThatMissByFar(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
 	// The grace ends on day 63, when half of 8,000 users lack the key. By day 95 only the 400 that may fail do.
 	s := newTestSearch(t, limited, groups(`groups:
   - {name: slow, count: 4000, users: 2, updates: package, installs: [{at: {uniform: [27d, 99d]}, anchors: [K1, K2]}]}`))
-	if err := s.findScreen(t.Context(), 500); err != nil || s.oneIn != 8 {
-		t.Fatalf("the part is one in %d: %v", s.oneIn, err)
+	if err := s.findScreen(t.Context(), 500); err != nil || s.grain != 16 {
+		t.Fatalf("each in the poll stands for %d users: %v", s.grain, err)
 	}
 	for days, want := range map[int]string{5: "screened out", 31: "no-go", 34: "go"} {
 		got := "screened out"
