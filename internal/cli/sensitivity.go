@@ -31,18 +31,15 @@ that does to the users failing in the worst minute. It looks for the value at wh
 changes, and tries other seeds to tell an effect from chance. If owners have promised fixes, it also
 varies how many owners comply, and for how many of their resolvers.
 
-A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled by its width.`,
+A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled by its width.
+At --timeout or an interrupt it shows the assumptions that it has tried.`,
 		Example: `  rollcall sensitivity first
   rollcall sensitivity first --factor 1.25 --seeds 10`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			find := func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*sensitivity.Result, error) {
-				result, err := sensitivity.Find(ctx, scratch, run, query)
-				if err != nil {
-					return nil, err
-				}
-				return result, nil
+				return sensitivity.Find(ctx, scratch, run, query)
 			}
 			return study(a, cmd, sensitivity.Study, args[0], find, func(result *sensitivity.Result) error {
 				return a.print(result, func(s *screen) {

@@ -144,6 +144,7 @@ func differences(a, b Inputs) string {
 	note("model version", a.Model != b.Model)
 	note("choice of --play-all", a.PlayAll != b.PlayAll)
 	note("choice of stop_early", a.StopEarly != b.StopEarly)
+	note("choice of decide_once", a.DecideOnce != b.DecideOnce)
 	return strings.Join(names, " and ")
 }
 

@@ -38,6 +38,8 @@ type Effort struct {
 	NoBudget bool `json:"no_budget,omitempty"`
 	// StopEarly makes the budget small, unless it is lifted. It is for a search that asks only whether a run is a go.
 	StopEarly bool `json:"stop_early,omitempty"`
+	// DecideOnce keeps the budget, but gives up further lotteries as StopEarly does. The others outrank it.
+	DecideOnce bool `json:"decide_once,omitempty"`
 }
 
 // Run is the state of one rehearsal at one version of the journal.

@@ -201,5 +201,11 @@ func TestASearchHoldsNoLotteriesOnceAnyPhaseIsNoGo(t *testing.T) {
 			first.Decision == report.Go != confirms {
 			t.Errorf("before a %s, the baseline is %s by %+v", phases[1].Decision, first.Decision, first.Played)
 		}
+		usual := rehearse(t, jobOf(t, limited, 1)).phases
+		for i, p := range rehearse(t, must.Have(jobOf(t, limited, 1).DecidingOnce())).phases {
+			if p.Digest != usual[i].Digest || p.Decision != phases[i].Decision {
+				t.Errorf("deciding once, phase %d is %s with the records %s", i, p.Decision, p.Digest)
+			}
+		}
 	}
 }

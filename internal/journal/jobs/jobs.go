@@ -50,6 +50,8 @@ func New(
 		return job.WithBudget(engine.PlayAll - 1) // No play gets that far, but the census may be of a sample.
 	case effort.StopEarly:
 		return job.StoppingEarly()
+	case effort.DecideOnce:
+		return job.DecidingOnce()
 	}
 	return job, nil
 }

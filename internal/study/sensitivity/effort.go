@@ -40,7 +40,8 @@ func (s *study) withoutDrops(ctx context.Context, m *population.Manifest, seed u
 
 // play has the usual budget, since a varied population may be far worse than the run's, unless the run plays all.
 func (s *study) play(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.ahead(ctx, sweep.Manner{Effort: journal.Effort{PlayAll: s.effort.PlayAll}}, s.plan, m, seed)
+	effort := journal.Effort{PlayAll: s.effort.PlayAll, DecideOnce: true}
+	return s.ahead(ctx, sweep.Manner{Effort: effort}, s.plan, m, seed)
 }
 
 // decide plays no overload for a population that is a no-go without any.

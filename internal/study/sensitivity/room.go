@@ -24,7 +24,7 @@ func (s *study) sortOutByRoom(
 		return all, err
 	}
 	quiet := make([]bool, len(all))
-	err = s.each(ctx, stage{0, "weighing each group's load", inFlight}, len(all),
+	err = s.each(ctx, stage{0, "weighing each group's load", s.inFlight()}, len(all),
 		func(ctx context.Context, i int) (err error) {
 			quiet[i], err = s.hasRoomFor(ctx, all[i])
 			return err

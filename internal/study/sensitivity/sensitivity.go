@@ -52,6 +52,8 @@ type Result struct {
 	// Unplayed counts those whose play ended early. Their worst minute may be worse than it is given.
 	Unplayed   int `json:"unplayed,omitempty"`
 	Rehearsals int `json:"rehearsals"`
+	// Stopped is set if the study was ended from outside. It may then lack turns, and count more as Omitted.
+	Stopped bool `json:"stopped,omitempty"`
 }
 
 // A Reading is what one rehearsal came to.
@@ -108,6 +110,7 @@ type Minor struct {
 }
 
 // Find studies a run. It leaves the run as it is, and its own rehearsals in scratch.
+// If ctx ends once it has an effect, it returns what it has, together with the error.
 func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
 	s, err := newStudy(ctx, scratch, run, query)
 	if err != nil {
@@ -127,12 +130,17 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 			return nil, err
 		}
 	}
-	if err := s.vary(ctx, append(promises, assumptions...)); err != nil {
-		return nil, err
-	}
+	err = s.vary(ctx, append(promises, assumptions...))
 	if s.plan.Limits != nil {
+		s.noteTurns()
+	}
+	if err == nil && s.plan.Limits != nil {
 		err = s.findTurns(ctx)
 	}
+	if err != nil && (ctx.Err() == nil || len(s.Effects) == 0) {
+		return nil, err
+	}
+	s.Stopped = err != nil
 	s.count()
 	return s.Result, err
 }
@@ -156,24 +164,31 @@ func chanceOf(seeds []Seed) int64 {
 }
 
 // vary rehearses the whole population with each assumption scaled down and up, and with the other seeds.
-// They share one queue, so that the workers run out only once.
+// They share one queue, so that the workers run out only once. It keeps no Effect that it could not finish.
 func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error {
 	for _, a := range assumptions {
 		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
 	}
 	s.Seeds = make([]Seed, s.query.Seeds)
 	s.Seeds[0] = Seed{s.seed, s.Reading}
-	sides, varying := 2*len(assumptions), stage{1, "varying assumptions and seeds", inFlight}
-	err := s.each(ctx, varying, sides+len(s.Seeds)-1, func(ctx context.Context, i int) error {
-		if i >= sides {
-			return s.trySeed(ctx, i-sides+1)
+	others, varying := len(s.Seeds)-1, stage{1, "varying assumptions and seeds", s.inFlight()}
+	err := s.each(ctx, varying, others+2*len(assumptions), func(ctx context.Context, i int) error {
+		if i < others {
+			return s.trySeed(ctx, 1+i)
 		}
-		e, side := s.Effects[i/2], i%2
+		e, side := s.Effects[(i-others)/2], (i-others)%2
 		value := e.assumption.Scaled(s.factors()[side])
 		r, err := s.rehearseWith(ctx, e.assumption, value, s.measure)
-		*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
+		if err == nil {
+			*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
+		}
 		return err
 	})
+	lacksSeeds := slices.ContainsFunc(s.Seeds, func(seed Seed) bool { return seed.Decision == "" })
+	s.Effects = slices.DeleteFunc(s.Effects, func(e *Effect) bool {
+		return lacksSeeds || e.Down.Decision == "" || e.Up.Decision == ""
+	})
+	s.Omitted += len(assumptions) - len(s.Effects)
 	s.Chance = chanceOf(s.Seeds)
 	for _, e := range s.Effects {
 		lowest := min(e.Down.WorstUsers, s.WorstUsers, e.Up.WorstUsers)
@@ -190,6 +205,8 @@ func (s *study) trySeed(ctx context.Context, i int) error {
 		seed = s.seeds[i]
 	}
 	r, err := s.measure(ctx, s.manifest, seed)
-	s.Seeds[i] = Seed{r.Seed, read(r)}
+	if err == nil {
+		s.Seeds[i] = Seed{r.Seed, read(r)}
+	}
 	return err
 }

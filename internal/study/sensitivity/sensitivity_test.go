@@ -1,6 +1,7 @@
 package sensitivity
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -289,5 +290,28 @@ mends: [{owners: [bank], from: 50d, add_keys: [K2], share: 99.9%}]`))
 				t.Errorf("seed %d: %s has %s", seed+1, e.Name, e.Verdict())
 			}
 		}
+	}
+}
+
+func TestAStoppedStudyShowsWhatItHasFinished(t *testing.T) {
+	population := fleet
+	for i := range 6 {
+		population += fmt.Sprintf("\n  - {name: other-%d, count: 5, loss: 0.1%%, restarts: {mean_gap: 50d}}", i)
+	}
+	scratch, run := start(t, limited, population)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	scratch.Threads = 1
+	scratch.Progress = func(fraction float64, _ string) {
+		if fraction > 0.52 { // That is over half of the varying.
+			stop()
+		}
+	}
+	got, err := Find(ctx, scratch, run, usual)
+	if err == nil || got == nil || !got.Stopped || got.Omitted == 0 || len(got.Effects)+got.Omitted != 16 {
+		t.Fatalf("it found %+v: %v", got, err)
+	}
+	if first := got.Effects[0]; first.Name != "groups.router.installs.share" || first.Turn == nil || got.Chance == 0 {
+		t.Errorf("the first effect is %+v, and chance is %d users", first, got.Chance)
 	}
 }

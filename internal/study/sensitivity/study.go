@@ -26,7 +26,6 @@ const (
 	resolversToTurn, fewestTurningTries = 24_000_000, 12
 
 	mostAssumptions = 200
-	inFlight        = 8
 	stages          = 3
 )
 
@@ -103,6 +102,9 @@ type stage struct {
 	doing  string
 	atOnce int
 }
+
+// inFlight is how many rehearsals to ask for at once. The coordinators admit those for which they have room.
+func (s *study) inFlight() int { return max(s.scratch.Threads/2, 8) }
 
 // each calls do for 0 to n-1, and shows that as the progress of a stage.
 func (s *study) each(ctx context.Context, at stage, n int, do func(context.Context, int) error) error {

@@ -19,14 +19,23 @@ const (
 	fewestTries, mostTries = 4, 9
 )
 
+// noteTurns gives one to each assumption at whose Down or Up the decision changes.
+func (s *study) noteTurns() {
+	for _, e := range s.Effects {
+		if side := slices.IndexFunc([]Point{e.Down, e.Up}, s.turns); side >= 0 {
+			e.Turn = &Turn{e.Value, []Point{e.Down, e.Up}[side]}
+		}
+	}
+}
+
 // findTurns looks for the value at which the decision changes: for each assumption at
 // whose Down or Up it does, and then for the strongest of the others, as far as there is room.
 // Those include any that move only a margin, as the share of unknown resolvers does.
 func (s *study) findTurns(ctx context.Context) error {
 	var turning, others []*Effect
 	for _, e := range s.Effects {
-		if side := slices.IndexFunc([]Point{e.Down, e.Up}, s.turns); side >= 0 {
-			turning, e.Turn = append(turning, e), &Turn{e.Value, []Point{e.Down, e.Up}[side]}
+		if e.Turn != nil {
+			turning = append(turning, e)
 		} else if e.BeyondChance || e.isPromise() || math.Abs(e.margins[0]-e.margins[1]) > float64(s.Chance) {
 			others = append(others, e)
 		}
@@ -34,7 +43,7 @@ func (s *study) findTurns(ctx context.Context) error {
 	room := max(resolversToTurn/s.manifest.Len(), fewestTurningTries)
 	effects := slices.Concat(turning, others)
 	effects = effects[:min(len(effects), room/fewestTries)]
-	finding := stage{2, "finding where the decision turns", inFlight}
+	finding := stage{2, "finding where the decision turns", s.inFlight()}
 	return s.each(ctx, finding, len(effects), func(ctx context.Context, i int) error {
 		return s.findTurn(ctx, effects[i], min(room/len(effects), mostTries))
 	})

@@ -68,6 +68,9 @@ func (r *Result) OnTheRest() string {
 		sentences = append(sentences,
 			display.Count(r.Omitted)+" more were not tried on their own, so their effect is not known.")
 	}
+	if r.Stopped {
+		sentences = append(sentences, "The study was stopped, so it may have missed a turn.")
+	}
 	if len(r.Effects) == 0 {
 		sentences = append(sentences, "The population has no generated group with a share, a rate or a delay to vary.")
 	}
