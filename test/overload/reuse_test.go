@@ -102,31 +102,36 @@ func TestReuseAndSideBySidePlaysChangeNoByte(t *testing.T) {
 		}
 		return randomCase(seed)
 	}
-	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
-		p, people := c.Load(t)
-		random, shelf := rand.New(rand.NewPCG(seed, 1)), new(enginetest.Shelf)
-		budget := []int64{1 << 8, 1 << 14, 1 << 24}[random.IntN(3)]
-		known := map[engine.Key]bool{}
-		for _, p := range []*plan.Plan{amended(p, random), p, amended(p, random)} {
-			p, err := p.Validated()
-			if err != nil || people.Check(p) != nil {
-				continue
-			}
-			job, first := must.Have(newJob(p, people, seed).WithBudget(budget)), 0
-			for first < job.Phases()-1 && known[job.PhaseKey(first)] {
-				first++
-			}
-			want := rehearse(t, job)
-			got, _ := apart(t, job, first, shelf)
-			text := func(value ...any) string { return string(must.Have(json.MarshalIndent(value, "", " "))) }
-			if diff := cmp.Diff(text(want.phases[first:], want.stored[first:]), text(got.phases, got.stored)); diff != "" {
-				t.Fatalf("from phase %d, with a budget of %d (-fresh +reused):\n%s", first, budget, diff)
-			}
-			for phase := range job.Phases() {
-				known[job.PhaseKey(phase)] = true
-			}
+	eachOf(t, draw, checkReuse)
+}
+
+func TestATrailMayHaveCrowdsBeyondItsPhasesNewEnd(t *testing.T) { checkReuse(t, randomCase(49), 49) }
+
+func checkReuse(t *testing.T, c populationtest.Case, seed uint64) {
+	t.Helper()
+	p, people := c.Load(t)
+	random, shelf := rand.New(rand.NewPCG(seed, 1)), new(enginetest.Shelf)
+	budget := []int64{1 << 8, 1 << 14, 1 << 24}[random.IntN(3)]
+	known := map[engine.Key]bool{}
+	for _, p := range []*plan.Plan{amended(p, random), p, amended(p, random)} {
+		p, err := p.Validated()
+		if err != nil || people.Check(p) != nil {
+			continue
 		}
-	})
+		job, first := must.Have(newJob(p, people, seed).WithBudget(budget)), 0
+		for first < job.Phases()-1 && known[job.PhaseKey(first)] {
+			first++
+		}
+		want := rehearse(t, job)
+		got, _ := apart(t, job, first, shelf)
+		text := func(value ...any) string { return string(must.Have(json.MarshalIndent(value, "", " "))) }
+		if diff := cmp.Diff(text(want.phases[first:], want.stored[first:]), text(got.phases, got.stored)); diff != "" {
+			t.Fatalf("from phase %d, with a budget of %d (-fresh +reused):\n%s", first, budget, diff)
+		}
+		for phase := range job.Phases() {
+			known[job.PhaseKey(phase)] = true
+		}
+	}
 }
 
 func TestAMovedDateAfterTheStormsCastsNobody(t *testing.T) {
@@ -159,5 +164,26 @@ func TestAMovedStepSparesTheStormsBeforeIt(t *testing.T) {
 		if diff := cmp.Diff(rehearse(t, moved).phases, got.phases); diff != "" || len(got.casts) > 0 || !got.dropped() {
 			t.Errorf("moved by %d s, it had the casts %v (-fresh +reused):\n%s", by, got.casts, diff)
 		}
+	}
+}
+
+func TestATrailIsNotFollowedWithoutItsWholeLeg(t *testing.T) {
+	t.Parallel()
+	p, people := twoStorms(500).Load(t)
+	items, calm := watch(t, newJob(p, people, 1)).shelf.History(), p.StepIndex("calm")
+	for _, item := range slices.Backward(items) { // Each leg of the storms' phase is replaced by its beginning.
+		var leg struct {
+			Until int64
+			Next  struct{ Phase int }
+		}
+		if json.Unmarshal(item.Data, &leg) == nil && leg.Next.Phase == calm && leg.Until < p.End {
+			items = append(items, item)
+		}
+	}
+	p.Steps[calm].At += input.Hour
+	moved := newJob(must.Have(p.Validated()), people, 1)
+	got := watch(t, moved, items...)
+	if diff := cmp.Diff(rehearse(t, moved).phases, got.phases); diff != "" || len(got.casts) == 0 {
+		t.Errorf("it had the casts %v (-fresh +reused):\n%s", got.casts, diff)
 	}
 }

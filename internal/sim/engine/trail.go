@@ -36,8 +36,9 @@ type trail struct {
 	Leg   Key
 	End   int64
 	Steps []plan.Step
-	// Shares are those of the leg. They are not on the shelf twice.
+	// Shares are those of the leg. The shelf has only their Hash here, since another play may replace that leg.
 	Shares Shares
+	Hash   Key
 }
 
 // trailKey covers the leg before a phase, and all of the plan but for when that phase and later ones end.
@@ -71,6 +72,7 @@ func (r *Rehearsal) leaveTrails(p *Play, legKeys []Key) {
 			continue
 		}
 		t := trail{Leg: legKeys[phase], End: r.Job.schedule.SpanOf(phase).To, Steps: r.Job.changesAfter(phase)}
+		t.Hash = sha256.Sum256(p.Legs[phase].Shares)
 		for _, s := range p.Stretches[i:] {
 			if s.Phase > phase && !s.isStill() {
 				break
@@ -89,8 +91,8 @@ func (r *Rehearsal) onTrail(ctx context.Context, p *Play, legKeys []Key) *Play {
 		return p
 	}
 	for _, t := range fetch[*trail](ctx, r.Shelf, j.trailKey(p, legKeys[phase-1], phase)) {
-		for _, leg := range fetch[leg](ctx, r.Shelf, t.Leg) {
-			t.Shares = leg.Shares
+		if legs := fetch[leg](ctx, r.Shelf, t.Leg); len(legs) > 0 && sha256.Sum256(legs[0].Shares) == t.Hash {
+			t.Shares = legs[0].Shares
 			other := *p
 			other.Trail = t
 			return &other

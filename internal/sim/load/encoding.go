@@ -90,6 +90,7 @@ func Decode(schedule *Schedule, phases ...[]byte) (*Shares, error) {
 }
 
 // DecodeEndingAt is Decode for shares whose last phase had another end. Nothing is dropped from there on.
+// It leaves out their Crowds, which may not fit the schedule's phases.
 func DecodeEndingAt(schedule *Schedule, end int64, phases ...[]byte) (*Shares, error) {
 	other := *schedule
 	other.Timeline = new(*schedule.Timeline)
@@ -97,7 +98,7 @@ func DecodeEndingAt(schedule *Schedule, end int64, phases ...[]byte) (*Shares, e
 	other.Phases[len(phases)-1].To = end
 	s, err := Decode(&other, phases...)
 	if err == nil {
-		s.Schedule = schedule
+		s.Schedule, s.Crowds = schedule, nil
 		s.endPlay(min(s.PlayedUntil, end))
 	}
 	return s, err
