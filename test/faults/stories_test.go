@@ -43,7 +43,7 @@ func newStageOf(t *testing.T, replicas int, stories int) *stage {
 func newBusyStage(t *testing.T) *stage {
 	t.Helper()
 	const stories = 5
-	return newSizedStage(t, rig.Size{Replicas: 3, Coordinators: 2, Workers: 3, Probed: true}, busyCores, stories)
+	return newSizedStage(t, rig.Size{Replicas: 3, Coordinators: 2, Workers: 3}, busyCores, stories)
 }
 
 func newSizedStage(t *testing.T, size rig.Size, cores, stories int) *stage {

@@ -27,7 +27,6 @@ type Cluster struct {
 
 	binary, dir                     string
 	host                            string
-	probed                          bool
 	replicas, coordinators, workers []*node
 	network                         network
 	relays                          map[*node]net.Listener
@@ -49,16 +48,14 @@ var clusters atomic.Int64
 // Size counts a cluster's nodes.
 type Size struct {
 	Replicas, Coordinators, Workers int
-	// Probed gives the replicas and coordinators a port for Probe. The last release has none.
-	Probed   bool
-	Distance Distance
+	Distance                        Distance
 }
 
 // Start starts a cluster in dir. It does not wait until it is ready.
 func Start(binary, dir string, size Size) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{
-		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel, probed: size.Probed,
+		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel,
 		network: network{site: filepath.Join(dir, "site"), changed: make(chan struct{}), distance: size.Distance},
 		// With a loopback address of its own, nobody else takes a node's port while the node is down.
 		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
@@ -134,9 +131,6 @@ func (c *Cluster) reservePorts(nodes ...*node) error {
 		}
 		c.relays[n], n.listen = relay, own.Addr().String()
 		n.command = append(n.command, "--listen", n.listen)
-		if !c.probed {
-			continue
-		}
 		health, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
 		if err != nil {
 			return err
