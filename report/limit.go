@@ -2,8 +2,9 @@ package report
 
 import (
 	"encoding/json"
-	"math/bits"
 	"time"
+
+	"halvard.example/rollcall/internal/base/draw"
 )
 
 // Rule names one of the ways in which a phase can be no-go.
@@ -87,9 +88,7 @@ func (l *Limit) FewestUsers(users int64) int64 {
 		case used >= allowed:
 			return users
 		}
-		high, low := bits.Mul64(uint64(users), uint64(used))
-		scaled, _ := bits.Div64(high, low, uint64(allowed))
-		return int64(scaled)
+		return draw.MulDiv(users, used, allowed)
 	}
 	fewest := max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.MostUsers(), l.PeakAllowed))
 	if l.Exposed != nil {

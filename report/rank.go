@@ -7,8 +7,8 @@ import (
 )
 
 // Ranked returns the names of counts, the largest count first.
-func Ranked[N cmp.Ordered](counts map[string]N) []string {
-	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+func Ranked[Name, N cmp.Ordered](counts map[Name]N) []Name {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b Name) int {
 		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
 	})
 }

@@ -22,9 +22,5 @@ func mountBlobs(mux *wire.Mux, readers wire.Rule, s service.Service) {
 // Blobs implements service.Service.
 func (c *Client) Blobs(ctx context.Context, hashes []string) ([][]byte, error) {
 	query := url.Values{"hashes": {strings.Join(hashes, " ")}}
-	joined, err := c.replicas.call(ctx, http.MethodGet, "/v1/blobs?"+query.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	return splitBlobs(joined)
+	return getBlobs(ctx, c.replicas, "/v1/blobs?"+query.Encode())
 }

@@ -184,20 +184,12 @@ func (c *Client) Sign(ctx context.Context, name string) (service.SignedHistory, 
 // Blocks implements service.Service.
 func (c *Client) Blocks(ctx context.Context, name, step, digest string) ([][]byte, error) {
 	query := url.Values{"phase": {step}, "digest": {digest}}
-	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/blocks?"+query.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	return splitBlobs(joined)
+	return getBlobs(ctx, c.replicas, runPath(name)+"/blocks?"+query.Encode())
 }
 
 // Shares implements service.Service.
 func (c *Client) Shares(ctx context.Context, name string) ([][]byte, error) {
-	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(name)+"/cutoffs", nil)
-	if err != nil {
-		return nil, err
-	}
-	return splitBlobs(joined)
+	return getBlobs(ctx, c.replicas, runPath(name)+"/cutoffs")
 }
 
 // Explain implements service.Service.

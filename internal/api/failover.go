@@ -277,6 +277,14 @@ func (e *exchange) tell(ctx context.Context, n news) {
 	}
 }
 
+func getBlobs(ctx context.Context, p *peers, path string) ([][]byte, error) {
+	joined, err := p.call(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return splitBlobs(joined)
+}
+
 // get reads a JSON answer.
 func get[T any](ctx context.Context, p *peers, path string) (T, error) {
 	return decode[T](p.call(ctx, http.MethodGet, path, nil))

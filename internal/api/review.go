@@ -73,9 +73,5 @@ func mountHoldings(mux *wire.Mux, readers wire.Rule, s service.Service) {
 // Holdings implements service.Service.
 func (c *Client) Holdings(ctx context.Context, r service.HoldingsRequest) ([][]byte, error) {
 	query := url.Values{"key": {r.Key}, "from": {fmt.Sprint(r.From)}, "to": {fmt.Sprint(r.To)}}
-	joined, err := c.replicas.call(ctx, http.MethodGet, runPath(r.Run)+"/holdings?"+query.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	return splitBlobs(joined)
+	return getBlobs(ctx, c.replicas, runPath(r.Run)+"/holdings?"+query.Encode())
 }

@@ -24,11 +24,7 @@ func (a *app) suggest(s *screen, suggestions ...suggestion) {
 	s.heading("Next")
 	commands, width := make([]string, len(suggestions)), 0
 	for i, suggestion := range suggestions {
-		words := []string{"rollcall"}
-		for _, word := range a.unambiguous(slices.Concat(suggestion.words, a.placeFlags)) {
-			words = append(words, display.Argument(word))
-		}
-		commands[i] = strings.Join(words, " ")
+		commands[i] = display.Command(a.unambiguous(slices.Concat(suggestion.words, a.placeFlags)))
 		width = max(width, len(commands[i]))
 	}
 	for i, suggestion := range suggestions {

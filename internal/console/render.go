@@ -97,7 +97,7 @@ func parse(live, writes bool) func() *template.Template {
 			"now":           time.Now,
 			"digest":        digest,
 			"stateOf":       stateOf,
-			"command":       command,
+			"command":       display.Command,
 			"add":           func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))
 	})

@@ -66,15 +66,6 @@ func ownersAsked(owners []remedy.Owner, option *remedy.Option) []askedOwner {
 	return asked
 }
 
-// command writes arguments as a line that a shell takes as it is.
-func command(arguments []string) string {
-	words := []string{"rollcall"}
-	for _, argument := range arguments {
-		words = append(words, display.Argument(argument))
-	}
-	return strings.Join(words, " ")
-}
-
 // A tornado draws each assumption as two bars from the run's own worst minute, on one scale.
 type tornado struct {
 	*sensitivity.Result

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/report"
 )
 
 // A Host is a resolver's id, and the file or folder that describes it.
@@ -182,7 +183,7 @@ func (im *inventoryImport) noteOtherKeys(rows []*hostRow) error {
 	if len(holders) == 0 {
 		return nil
 	}
-	tags := CommonFirst(holders)
+	tags := report.Ranked(holders)
 	if !anyNamed &&
 		slices.ContainsFunc(im.Plan.Initial.Sign, func(name string) bool { return !im.Plan.Keys[name].Real() }) {
 		return im.NoneNamed(tags)

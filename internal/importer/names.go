@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -124,13 +123,6 @@ func (n KeyNames) NoneNamed(tags []uint16) error {
 	}
 	return fault.BadInputf("the plan has none of these keys: %s", listTags(tags)).
 		WithFix("say which is which, like --key %d=%s", tags[0], example)
-}
-
-// CommonFirst orders tags by the number of resolvers that hold them.
-func CommonFirst(holders map[uint16]int) []uint16 {
-	return slices.SortedFunc(maps.Keys(holders), func(a, b uint16) int {
-		return cmp.Or(cmp.Compare(holders[b], holders[a]), cmp.Compare(a, b))
-	})
 }
 
 func listTags(tags []uint16) string {

@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/report"
 )
 
 // ReadSignals makes one row of each source in logs of RFC 8145 key-tag signals, dated by its latest signal.
@@ -89,7 +90,7 @@ func checkGivenForSource(source string, given Cells) error {
 func (im *inventoryImport) signalledKeys(log *signals.Log) (names map[uint16]string, leftOut []uint16, err error) {
 	names = map[uint16]string{}
 	holders := log.Holders()
-	for _, tag := range CommonFirst(holders) {
+	for _, tag := range report.Ranked(holders) {
 		name, err := im.OfTag(tag)
 		if err != nil {
 			return nil, nil, err

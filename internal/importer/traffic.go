@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/report"
 )
 
 // TrafficOptions says which captures become rows, and what they cannot show.
@@ -138,7 +139,7 @@ func (im *trafficImport) readSignals() error {
 	im.log = log.Log()
 	names := map[uint16]string{}
 	var leftOut []uint16
-	for _, tag := range CommonFirst(im.log.Holders()) {
+	for _, tag := range report.Ranked(im.log.Holders()) {
 		switch name, err := im.OfTag(tag); {
 		case err != nil:
 			return err

@@ -3,12 +3,12 @@ package importer
 import (
 	"fmt"
 	"maps"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -64,11 +64,7 @@ func (im *trafficImport) describeAll() {
 
 func (im *trafficImport) describe(at stretch, allQueries int64) {
 	// Rounding the running sum makes the parts add up exactly.
-	usersOf := func(queries int64) uint64 {
-		high, low := bits.Mul64(uint64(queries), uint64(im.Users))
-		users, _ := bits.Div64(high, low, uint64(allQueries))
-		return users
-	}
+	usersOf := func(queries int64) uint64 { return uint64(draw.MulDiv(queries, im.Users, allQueries)) }
 	shared := map[traits]Cells{}
 	var streaks []streak
 	var key []byte

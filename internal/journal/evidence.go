@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,13 +35,11 @@ type Arrival struct {
 }
 
 // Arrivals lists, in order, a run's populations that may have brought evidence before its date, or taken that back.
-func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	b := l.peek(name)
-	if b == nil {
-		return nil, cmp.Or(l.failure(), l.noSuchRun(name))
-	}
+func (l *Ledger) Arrivals(name string) ([]Arrival, error) {
+	return view(l, name, (*runRecord).arrivals)
+}
+
+func (b *runRecord) arrivals() (arrivals []Arrival) {
 	for i, entry := range b.Entries {
 		if i > 0 && entry.Population == b.Entries[i-1].Population {
 			continue
@@ -55,7 +52,7 @@ func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
 			arrivals = append(arrivals, arrival)
 		}
 	}
-	return arrivals, l.failure()
+	return arrivals
 }
 
 // noteTimely follows the entry that gives a run its inputs. It spares Arrivals the populations that cannot matter.

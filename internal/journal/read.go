@@ -127,18 +127,22 @@ func (l *Ledger) Changes(after uint64) (Changes, error) {
 	return changes, l.failure()
 }
 
-// History returns a run's entries.
-func (l *Ledger) History(name string) (History, error) {
+// view returns what read makes of a run's record, which it must neither change nor keep.
+func view[T any](l *Ledger, name string, read func(*runRecord) T) (none T, _ error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	b := l.peek(name)
 	if b == nil {
-		return History{}, cmp.Or(l.failure(), l.noSuchRun(name))
+		return none, cmp.Or(l.failure(), l.noSuchRun(name))
 	}
-	return History{
-		Format: Format, Run: name, Entries: slices.Clone(b.Entries), LastSafePoint: lastSafePoint(b.Entries),
-		Head: b.Head,
-	}, l.failure()
+	return read(b), l.failure()
+}
+
+// History returns a run's entries.
+func (l *Ledger) History(name string) (History, error) {
+	return view(l, name, func(b *runRecord) History {
+		return History{Format, name, slices.Clone(b.Entries), lastSafePoint(b.Entries), b.Head}
+	})
 }
 
 // Attachment returns a sealed report's JSON, or shares that were kept, by hash.

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,16 +57,12 @@ func (l *LostUsers) obstacle() string {
 
 // Stakes returns a copy of a run's. It is nil unless the run's last amendment brought them.
 func (l *Ledger) Stakes(name string) (*Stakes, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	b := l.peek(name)
-	switch {
-	case b == nil:
-		return nil, cmp.Or(l.failure(), l.noSuchRun(name))
-	case b.Stakes == nil:
-		return nil, l.failure()
-	}
-	return &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}, l.failure()
+	return view(l, name, func(b *runRecord) *Stakes {
+		if b.Stakes == nil {
+			return nil
+		}
+		return &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}
+	})
 }
 
 // AfterIrreversible returns what is left to be judged after such a step, which may have given a reason.

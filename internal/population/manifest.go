@@ -19,14 +19,11 @@ const groupsFormat = 1
 
 // Stated limits.
 const (
-	MaxResolvers  = value.MaxResolvers
-	MaxGroups     = 100_000
-	MaxCandidates = value.MaxCandidates
-	MaxUpstreams  = value.MaxUpstreams
+	MaxResolvers = value.MaxResolvers
+	MaxGroups    = 100_000
+	MaxUpstreams = value.MaxUpstreams
 	// MaxGroupPhases bounds the groups times the phases, since each pair is counted in memory.
 	MaxGroupPhases = 2_000_000
-	// MaxUsers bounds one resolver's users and a zipf total, so that no sum overflows.
-	MaxUsers = value.MaxUsers
 	// MaxEvents bounds one resolver's restarts, and its outages, in one plan.
 	MaxEvents = 200_000
 	// MaxChain bounds the length of a chain of caches.

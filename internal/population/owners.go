@@ -2,6 +2,7 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -35,7 +36,7 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 		if row.Unanswered {
 			delete(texts, value.FieldNames[value.Updates]) // The other row says what it runs.
 		}
-		if row.Group != inventory.DefaultGroup {
+		if row.Group != facts.DefaultGroup {
 			texts["group"] = row.Group
 		}
 		table[row.ID] = texts

@@ -183,7 +183,7 @@ func (r *Roster) remainingIn(i int, updated map[string]updatedRow) (map[string]f
 // would not stand beside its facts.
 func (r *Roster) overruled(was facts.Record, row *facts.Row) value.FieldSet {
 	const derivedOnly = 1<<value.Assumed | 1<<value.SettingsBefore | 1<<value.SeenBefore | 1<<value.ObservedAt
-	first := cmp.Or(was.Registered, &facts.Row{Group: inventory.DefaultGroup})
+	first := cmp.Or(was.Registered, &facts.Row{Group: facts.DefaultGroup})
 	if *first == *row {
 		return 0
 	}

@@ -1,7 +1,6 @@
 package population
 
 import (
-	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -40,15 +39,8 @@ func (z *zipf) pick(key draw.Key) int64 {
 // portion is a rank's part of a total. As differences of running sums, the portions add up exactly.
 func (z *zipf) portion(rank, total int64) int64 {
 	end, _ := slices.BinarySearch(z.ranks, rank)
-	before := mulDiv(z.weights[end-1], total, z.whole())
-	bucket := mulDiv(z.weights[end], total, z.whole()) - before
+	before := draw.MulDiv(z.weights[end-1], total, z.whole())
+	bucket := draw.MulDiv(z.weights[end], total, z.whole()) - before
 	place, width := rank-z.ranks[end-1], z.ranks[end]-z.ranks[end-1]
-	return mulDiv(bucket, place, width) - mulDiv(bucket, place-1, width)
-}
-
-// mulDiv returns a×b/c, where a or b is at most c.
-func mulDiv(a, b, c int64) int64 {
-	high, low := bits.Mul64(uint64(a), uint64(b))
-	quotient, _ := bits.Div64(high, low, uint64(c))
-	return int64(quotient)
+	return draw.MulDiv(bucket, place, width) - draw.MulDiv(bucket, place-1, width)
 }

@@ -126,3 +126,12 @@ func Argument(text string) string {
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
+
+// Command writes arguments as a line that a shell takes as it is.
+func Command(arguments []string) string {
+	words := []string{"rollcall"}
+	for _, argument := range arguments {
+		words = append(words, Argument(argument))
+	}
+	return strings.Join(words, " ")
+}

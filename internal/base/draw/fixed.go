@@ -32,6 +32,13 @@ func (x Fixed) Mul(y Fixed) Fixed {
 	return Fixed(high<<places | low>>places)
 }
 
+// MulDiv returns a×b/c, rounded down. None may be negative, and a or b must be at most c.
+func MulDiv(a, b, c int64) int64 {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	quotient, _ := bits.Div64(high, low, uint64(c))
+	return int64(quotient)
+}
+
 // Log2 returns the binary logarithm of a positive integer, to within 2e-7.
 func Log2(n uint64) Fixed {
 	zeros := bits.LeadingZeros64(n)

@@ -102,13 +102,7 @@ func syncTree(dir string) error {
 	var group errgroup.Group
 	group.SetLimit(64)
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		group.Go(func() error {
-			file, err := os.Open(path)
-			if err != nil {
-				return err
-			}
-			return errors.Join(file.Sync(), file.Close())
-		})
+		group.Go(func() error { return atomicfile.SyncFolder(path) }) // That syncs a file as well.
 		return err
 	})
 	return errors.Join(err, group.Wait())

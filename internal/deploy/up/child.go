@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/folder"
 )
 
@@ -94,10 +95,8 @@ func (c *child) keepAlive(ctx context.Context, changed func(ended error), hopele
 		if pause == longestPause {
 			hopeless(fmt.Errorf("%s keeps stopping (%w): %s", c.name, err, lastLine(c.home.LogPath(c.name))))
 		}
-		select {
-		case <-ctx.Done():
+		if !parallel.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

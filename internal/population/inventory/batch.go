@@ -113,7 +113,7 @@ func (b *batch) setText(column int, text string) (err *fault.Error) {
 
 // endRow finishes the row that starts on a line of the block.
 func (b *batch) endRow(line int) *fault.Error {
-	id, group := b.id, cmp.Or(b.group, DefaultGroup)
+	id, group := b.id, cmp.Or(b.group, facts.DefaultGroup)
 	if err := cmp.Or(value.Within("id", CheckName(id)), value.Within("group", CheckName(group))); err != nil {
 		return err
 	}

@@ -15,9 +15,6 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// DefaultGroup is the group of a row that names none.
-const DefaultGroup = facts.DefaultGroup
-
 // Row is one resolver of an inventory.
 type Row struct {
 	ID, Group string

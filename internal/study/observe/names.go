@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // If a run is given two names for a tag, or two tags for a key, nothing shows which is the mistake. But a signal with
@@ -158,7 +159,7 @@ func (c *comparing) nameKeys(names importer.KeyNames) error {
 		return err
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Values(c.keyOf)), func(key keyset.Keys) bool { return key != 0 }) {
-		return names.NoneNamed(importer.CommonFirst(c.log.Holders()))
+		return names.NoneNamed(report.Ranked(c.log.Holders()))
 	}
 	return nil
 }
@@ -166,7 +167,7 @@ func (c *comparing) nameKeys(names importer.KeyNames) error {
 // findKeys is nameKeys for a log that need not have any key of the plan.
 func (c *comparing) findKeys(names importer.KeyNames) error {
 	c.keyOf = map[uint16]keyset.Keys{}
-	for _, tag := range importer.CommonFirst(c.log.Holders()) {
+	for _, tag := range report.Ranked(c.log.Holders()) {
 		name, err := names.OfTag(tag)
 		if err != nil {
 			return err
