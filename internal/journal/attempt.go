@@ -60,18 +60,24 @@ func attemptOf(ctx context.Context) Attempt {
 // formatWordedLooks keeps the note of each of two equal looks that are sent at once.
 const formatWordedLooks = 6
 
-// overtaken gives a command the answer of any copy that was answered while it was on its way.
+// mayAddWords reports whether a write can have a second entry, to keep other words. A step or a correction cannot.
+func (c Command) mayAddWords() bool {
+	if c.Watched != nil && c.Format >= formatWordedLooks {
+		return true
+	}
+	amends := c.Amend != nil && c.Amend.Corrects == nil
+	return c.Format >= formatKeptWords && (c.Register != nil || c.Observe != nil || amends)
+}
+
+// overtaken gives a command the answer of any copy that was answered while it was on its way. So no write acts twice,
+// none acts after a copy was refused, and no success hides that a real rollover has lost the command's words.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
 	if c.Format >= formatSubjects && a.Of == "" && !c.Withdraw { // The answers of earlier formats name no subject.
 		a.Of = c.subject()
 	}
 	a.Done = l.doneToSameRun(a, c.Attempt.Since)
-	own := c.Format >= formatKeptWords &&
-		(c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil) ||
-		c.Format >= formatWordedLooks && c.Watched != nil
-	done := known && a.Done > c.Attempt.Since
-	// Unlike a step, a registration, a finding, a look or an amendment can have a second entry, to keep other words.
+	done, own := known && a.Done > c.Attempt.Since, c.mayAddWords()
 	adds := done && own && l.bringsWords(c, a)
 	switch {
 	case done && !own && l.losesWording(c, a):

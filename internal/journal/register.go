@@ -94,6 +94,8 @@ func (b *runRecord) wordedTarget(c Command) Entry {
 // formatOtherModel no longer refuses a registration that may have been saved before an upgrade.
 const formatOtherModel = 6
 
+// resume takes a registration for a run that exists. It must repeat all that is fixed in the run. It can then only
+// move the target on, bring a note, join a sweep or bring the run to the foreground.
 func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 	request.NoBudget = b.NoBudget // It follows from Actual, which has refusals of its own.
 	switch {

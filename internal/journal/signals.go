@@ -65,6 +65,8 @@ func (c Command) missesLogs(saved []SavedLog) bool {
 	return c.Format >= formatSavedLogs && claims && len(Without(since, o.Logs)) > 0
 }
 
+// observe enters a finding. A repeat of what the run holds succeeds without an entry, however old the state that it was
+// compared with. Any other must have been compared with the run's present inputs, and with all its logs if it says so.
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found, saved := c.Observe.Signals, History{Entries: b.Entries}.Logs()
 	fresh, tags := Without(c.Observe.Logs, saved), b.TagsWith(c.Observe.Tags)

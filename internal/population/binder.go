@@ -88,6 +88,7 @@ func (b *binder) reserve(count int) ref {
 
 func (b *binder) stopped() bool { return b.err != nil || b.in.Damaged }
 
+// value binds the next stored one. Each case takes a form that the encoder writes for a kind. The rest is damage.
 func (b *binder) value(k *value.Kind, depth int) term {
 	o := value.Op(b.in.Byte())
 	switch {

@@ -150,7 +150,8 @@ func (c *Chunk) storedRows() int {
 	return c.Rows
 }
 
-// check refuses a manifest that Read cannot have made.
+// check refuses a manifest that Read cannot have made. In those, groups and chunks are sorted, none is empty or over
+// its limit, and both count the same rows.
 func (m *Manifest) check() error {
 	if m.Format > Format {
 		return store.NewerFormat(m.Format)

@@ -116,10 +116,12 @@ func (w *World) Derive(r Record) Derived {
 	isLook := func(f Fact) bool {
 		return (f.isLook() || f.Field == value.SeenBefore) && (!f.Retracted || f.Row == ofRegistered || f.Row == 0)
 	}
+	// The registered keys stand as they were written only while nothing else speaks of keys or casts doubt on them.
+	hasOwnLookOnly := r.Registered != nil && !r.Registered.isSignal() &&
+		!d.signalled && !slices.ContainsFunc(r.Facts, isLook)
+	hasUndatedLook := d.lastLook != nil && d.lastLook.isUndated()
 	switch {
-	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
-		!r.Registered.isSignal() && (d.lastLook == nil || !d.lastLook.isUndated()) &&
-		!d.mayHoldHelpersKey(&value.Row{}, d.facts):
+	case hasOwnLookOnly && !hasUndatedLook && !d.mayHoldHelpersKey(&value.Row{}, d.facts):
 		for _, f := range lookFields {
 			d.row[f] = r.Registered.Row[f]
 		}

@@ -143,7 +143,8 @@ func (h *history) signal(e event) {
 	h.add(l)
 }
 
-// add appends a dated look. Equal looks in a row are one span, of which the first and the last are kept.
+// add appends a dated look. Looks stay in order, with one for each moment: of two that may be of the same moment, the
+// worse stands. Equal looks in a row are one span, of which the first and the last are kept.
 func (h *history) add(l look) {
 	if h.doubt != nil && midnight(l.at) > h.doubt.at {
 		h.doubt, h.lacking = nil, 0

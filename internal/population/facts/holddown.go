@@ -52,7 +52,7 @@ func (w *World) isItsImage(l *look) bool {
 }
 
 // mayHaveOtherKeys reports whether a way's forecast can have left the keys of a signal by its date, so that the signal
-// may refute it.
+// may refute it. It errs towards true: each way in which the model changes a resolver's keys needs a case here.
 func (d *derivation) mayHaveOtherKeys(way *value.Row, l *look) bool {
 	field := func(f int) string { return overlaid(&d.row, way, f) }
 	forgets := mayBe(field(value.State), lost) || d.mayBeReadOnly(way, l.at)
@@ -63,11 +63,11 @@ func (d *derivation) mayHaveOtherKeys(way *value.Row, l *look) bool {
 	return anyOutcome(field(value.Software), func(software string) bool {
 		p := d.profileNamed(nameIn(software))
 		goesByImage := forgets || !p.TracksKeys
-		return goesByImage && !d.isItsImage(l) ||
-			installs && (goesByImage || p.InstallsReseed || field(value.Born) != "") ||
-			p.TrustsAllAtFirstStart && (forgets || bornSince) ||
-			p.DistrustsLaterKeys && field(value.ClockSetAfter) != "" ||
-			d.mayEndHoldDown(way, l, p.AddHoldDown)
+		byImage := goesByImage && !d.isItsImage(l)
+		byInstall := installs && (goesByImage || p.InstallsReseed || field(value.Born) != "")
+		byFirstStart := p.TrustsAllAtFirstStart && (forgets || bornSince)
+		byClock := p.DistrustsLaterKeys && field(value.ClockSetAfter) != ""
+		return byImage || byInstall || byFirstStart || byClock || d.mayEndHoldDown(way, l, p.AddHoldDown)
 	})
 }
 

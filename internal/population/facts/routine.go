@@ -144,7 +144,7 @@ func (w *World) markedDates(f *Fact, was, is Record) (marked Dates) {
 }
 
 // isObserved reports whether one of a resolver's facts is dated, and is something that its source can see. On a date
-// that is not marked, only the keys count.
+// that is not marked, only the keys count. It errs towards false, which costs a reason and never opens the gate.
 func (f *Fact) isObserved(all []Fact, marked Dates) bool {
 	states := func(mark Fact) bool {
 		if mark.Field != fieldStated || mark.Source != f.Source {

@@ -25,6 +25,7 @@ func (w *World) Follows(was, is Record) (seen int64, does bool) {
 	if !w.hasOnlyPlainFacts(was) {
 		return noDate, false
 	}
+	// The later facts must be the earlier ones in their order, one signal, and at most a count of users.
 	var signal *Fact
 	known := was.Facts
 	for i := range is.Facts {
@@ -56,10 +57,7 @@ func (w *World) hasOnlyPlainFacts(r Record) bool {
 		return false
 	}
 	for i := range r.Facts {
-		if f := &r.Facts[i]; f.Turn != 0 && !isLabel(f.Field) || f.Retracted || f.Source == Configuration ||
-			f.Field == value.SeenBefore || f.Field == fieldImage || f.Field >= fieldTraffic ||
-			f.Field == value.Assumed && listedIn(f.Value)&^AssumedUsers != 0 ||
-			f.Field == value.Updates && (f.Value == "" || f.Value == opaque || f.Source == Signal) {
+		if !r.Facts[i].isPlain() {
 			return false
 		}
 	}
@@ -69,6 +67,19 @@ func (w *World) hasOnlyPlainFacts(r Record) bool {
 	return isLook && row[value.SeenBefore] == "" && row[value.Updates] != opaque &&
 		listedIn(row[value.Assumed])&^AssumedUsers == 0 &&
 		w.dateOfLook(row[value.ObservedAt], row[value.Learned]) == w.date(row[value.ObservedAt])
+}
+
+// isPlain reports whether a later look leaves the meaning of a fact as it is.
+func (f *Fact) isPlain() bool {
+	switch {
+	case f.Turn != 0 && !isLabel(f.Field), f.Retracted, f.Source == Configuration:
+		return false
+	case f.Field == value.Assumed:
+		return listedIn(f.Value)&^AssumedUsers == 0
+	case f.Field == value.Updates:
+		return f.Value != "" && f.Value != opaque && f.Source != Signal
+	}
+	return f.Field != value.SeenBefore && f.Field != fieldImage && f.Field < fieldTraffic
 }
 
 var filesSource, configurationSource = number(int64(Files)), number(int64(Configuration))
@@ -102,6 +113,11 @@ func (w *World) endsBefore(r Record, place int, at int64) bool {
 	}
 	if r.Registered == nil {
 		return true
+	}
+	for i := range r.Facts {
+		if !r.Facts[i].isPlain() {
+			return false
+		}
 	}
 	row := &r.Registered.Row
 	date := w.dateOfLook(row[value.ObservedAt], row[value.Learned])
