@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"html/template"
-	"mime"
 	"net/http"
 	"net/url"
 	"slices"
@@ -90,75 +87,7 @@ func (p *pages) routes() http.Handler {
 	return mux
 }
 
-// A request is a page's parameters, or a form's fields.
-type request struct {
-	url.Values
-	// refusal is why a form that is being shown again was not carried out.
-	refusal error
-}
-
-// status is that of a page which could be built.
-func (r request) status() int {
-	if r.refusal != nil {
-		return fault.KindOf(r.refusal).HTTPStatus()
-	}
-	return http.StatusOK
-}
-
-// A handler writes nothing if it returns an error, which is then shown as a page.
-type handler func(ctx context.Context, w http.ResponseWriter, query request) error
-
-func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), longestRequest)
-	defer cancel()
-	const mostFormBytes = 4 << 20
-	r.Body = http.MaxBytesReader(w, r.Body, mostFormBytes)
-	err := r.ParseForm()
-	query := request{Values: r.Form}
-	if r.Form.Has(unsent) {
-		query.refusal = errUnsent
-	}
-	if err != nil {
-		err = fault.BadInputf("the request cannot be read: %w", err)
-	} else {
-		err = h(ctx, w, query)
-	}
-	if err == nil {
-		return
-	}
-	trouble := fault.From(err)
-	notice := page{Name: "error", Title: "Error", Refresh: trouble.Kind == fault.Unavailable, Body: trouble}
-	if deleted, ok := errors.AsType[*deletedError](err); ok {
-		notice = page{Name: "deleted", Title: deleted.Run, Body: deleted}
-	}
-	if err := show(w, liveTemplates, trouble.Kind.HTTPStatus(), notice); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-	}
-}
-
-func (p *pages) show(w http.ResponseWriter, status int, built page) error {
-	if p.ReadOnly {
-		return show(w, viewerTemplates, status, built)
-	}
-	return show(w, liveTemplates, status, built)
-}
-
-func show(w http.ResponseWriter, templates func() *template.Template, status int, p page) error {
-	html, err := render(templates, p)
-	if err == nil {
-		send(w, status, htmlType, html)
-	}
-	return err
-}
-
 const htmlType = "text/html; charset=utf-8"
-
-func send(w http.ResponseWriter, status int, contentType string, data []byte) {
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	w.WriteHeader(status)
-	_, _ = w.Write(data) // A browser that has left needs no answer.
-}
 
 // withQuorum gives up on a cluster that cannot answer, or no longer can, instead of retrying until the request ends.
 func (p *pages) withQuorum(next handler) handler {
@@ -309,11 +238,6 @@ func (p *pages) record(ctx context.Context, w http.ResponseWriter, query request
 	return nil
 }
 
-func download(w http.ResponseWriter, name, contentType string, data []byte) {
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	send(w, http.StatusOK, contentType, data)
-}
-
 func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query request) error {
 	after, err := strconv.ParseUint(query.Get("after"), 10, 64)
 	if err != nil {
@@ -328,64 +252,4 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query reque
 		"version": strconv.FormatUint(progress.Run.Version, 10), "fraction": progress.Fraction,
 		"doomed": progress.Outlook != nil,
 	})
-}
-
-type runList struct {
-	Runs   []listedRun
-	Sweeps []listedSweep
-	// Hidden counts the runs that other commands made, which are left out.
-	Hidden int
-}
-
-type listedRun struct {
-	journal.Run
-	Standing standing
-	// Track has a badge for each phase, whose text is its tip.
-	Track []badge
-}
-
-func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query request) error {
-	runs, err := p.svc.Runs(ctx)
-	if err != nil {
-		return err
-	}
-	list := runList{Sweeps: sweepsAmong(runs)}
-	for _, run := range slices.Backward(service.ShownAmong(runs)) {
-		if !run.Listed() && !query.Has("all") {
-			list.Hidden++
-			continue
-		}
-		planned, err := p.planOf(ctx, run)
-		if err != nil {
-			return err
-		}
-		list.Runs = append(list.Runs, listedRun{run, runStanding(run, planned), track(run, planned)})
-	}
-	return p.show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
-}
-
-// A roleList is the nodes of one role.
-type roleList struct {
-	Role  string
-	Up    int
-	Nodes []service.Node
-}
-
-func (p *pages) nodes(ctx context.Context, w http.ResponseWriter, _ request) error {
-	status, err := p.svc.Status(ctx)
-	if err != nil {
-		return err
-	}
-	var roles []*roleList
-	for _, node := range status.Nodes {
-		if len(roles) == 0 || roles[len(roles)-1].Role != node.Role {
-			roles = append(roles, &roleList{Role: node.Role})
-		}
-		role := roles[len(roles)-1]
-		role.Nodes = append(role.Nodes, node)
-		if node.Up {
-			role.Up++
-		}
-	}
-	return p.show(w, http.StatusOK, page{Name: "nodes", Title: "Nodes", Refresh: true, Body: roles})
 }

@@ -2,6 +2,7 @@ package population
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -165,4 +166,14 @@ func (s *Shard) settingsAt(i int) int64 {
 		return keyset.Always
 	}
 	return s.table.dated[i] - s.roster.start
+}
+
+// SpeaksForAll reports whether a resolver's observations from some second on are of all its addresses.
+// A prefix's are not if they are only signals, since any one address may have sent those.
+func (r *Roster) SpeaksForAll(id string, from int64) (bool, error) {
+	if prefix, _ := netip.ParsePrefix(id); !prefix.IsValid() {
+		return true, nil
+	}
+	record, err := (&excerpt{roster: r}).record(id)
+	return r.world.SeenUnsignalled(record, from), err
 }

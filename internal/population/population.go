@@ -137,3 +137,6 @@ func (p *Population) originOf(f *flaw) inventory.Origin {
 	}
 	return inventory.Origin{}
 }
+
+// Sources names the files that were read, among them those that a file of groups brought in.
+func (p *Population) Sources() []string { return slices.Clone(p.files) }

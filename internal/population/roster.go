@@ -1,12 +1,8 @@
 package population
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"sort"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -164,81 +160,12 @@ func (r *Roster) prepare() error {
 	return r.checkForwarding(slices.Sorted(maps.Keys(r.caches)))
 }
 
-// loadProfiles puts the default software first.
-func (r *Roster) loadProfiles() error {
-	for _, name := range append([]string{defaultSoftware}, profile.Names()...) {
-		if p, _ := profile.Builtin(name); !slices.Contains(r.software, name) {
-			r.software, r.profiles = append(r.software, name), append(r.profiles, p)
-		}
-	}
-	for _, custom := range r.manifest.Profiles {
-		p, err := custom.derive()
-		if err != nil {
-			return err
-		}
-		// A later release may have built in a name that this population had defined.
-		if i := slices.Index(r.software, custom.Name); i >= 0 {
-			r.profiles[i] = p
-			continue
-		}
-		r.software, r.profiles = append(r.software, custom.Name), append(r.profiles, p)
-	}
-	return nil
-}
-
-// profileNamed returns the default for a name that binding will refuse.
-func (r *Roster) profileNamed(software string) *profile.Profile {
-	return r.profiles[max(value.IndexOf(software, r.software), 0)]
-}
-
 // DerivedUnder returns all that the rows which are derived from facts know of the plan, or nil if there are none.
 func (r *Roster) DerivedUnder() *facts.Outline {
 	if !slices.ContainsFunc(r.manifest.Inventory, isDerived) {
 		return nil
 	}
 	return r.world.Outline()
-}
-
-// A variant is a profile with the settings that a resolver's own fields replace.
-type variant struct {
-	base     *profile.Profile
-	maxTTL   int64
-	maxReply int
-}
-
-// profileOf returns the same copy each time, or the base if nothing differs.
-func (r *Roster) profileOf(v variant) *profile.Profile {
-	if v == (variant{v.base, v.base.MaxTTL, v.base.MaxReply}) {
-		return v.base
-	}
-	found, ok := r.variants.Load(v)
-	if !ok {
-		p := *v.base
-		p.MaxTTL, p.MaxReply = v.maxTTL, v.maxReply
-		found, _ = r.variants.LoadOrStore(v, &p)
-	}
-	return found.(*profile.Profile)
-}
-
-func (r *Roster) openCaches() ([]*table, error) {
-	tables := make([]*table, len(r.manifest.Caches))
-	err := parallel.Try(len(tables), func(i int) (err error) {
-		tables[i], err = r.openCacheChunk(i)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	r.cacheIDs, r.caches = make(map[string]int, len(tables)*ShardSize), make(map[int]tableRow, len(tables)*ShardSize)
-	for _, t := range tables {
-		for i, id := range t.ids {
-			index, g := r.generated+int(t.numbers[i]), &r.groups[t.groups[i]]
-			r.cacheIDs[id] = index
-			r.caches[index] = tableRow{t, i}
-			g.rows = append(g.rows, index)
-		}
-	}
-	return tables, nil
 }
 
 func (r *Roster) bindGroups() error {
@@ -312,134 +239,3 @@ func (r *Roster) Bytes() int {
 
 // Groups returns the groups' names in order. The caller must not change them.
 func (r *Roster) Groups() []string { return r.groupNames }
-
-// Shards returns the number of shards, which depends only on the population.
-func (r *Roster) Shards() int { return r.GeneratedShards() + r.inventoryShards() }
-
-func (r *Roster) inventoryShards() int { return (r.total - r.generated + ShardSize - 1) / ShardSize }
-
-// GeneratedShards counts those that come before the inventory's.
-func (r *Roster) GeneratedShards() int { return (r.generated + ShardSize - 1) / ShardSize }
-
-// ShardOf returns the shard that holds the resolver at an index.
-func (r *Roster) ShardOf(index int) int {
-	if index < r.generated {
-		return index / ShardSize
-	}
-	return r.GeneratedShards() + (index-r.generated)/ShardSize
-}
-
-// Extent returns the first index of a shard, and the one after its last.
-func (r *Roster) Extent(shard int) (first, end int) {
-	first, end = shard*ShardSize, r.generated
-	if shard >= r.GeneratedShards() {
-		first, end = r.generated+(shard-r.GeneratedShards())*ShardSize, r.total
-	}
-	return first, min(first+ShardSize, end)
-}
-
-// groupOf returns the group of a generated resolver.
-func (r *Roster) groupOf(index int) int {
-	return sort.Search(len(r.groups), func(g int) bool { return r.groups[g].first > index }) - 1
-}
-
-// findCacheID finds a resolver that is generated, or somebody's upstream.
-func (r *Roster) findCacheID(id string) (index int, ok bool) {
-	if index, ok := r.cacheIDs[id]; ok {
-		return index, true
-	}
-	return r.findGenerated(id)
-}
-
-func (r *Roster) findGenerated(id string) (index int, ok bool) {
-	name, n := splitID(id)
-	if g, ok := slices.BinarySearch(r.groupNames, name); ok && n >= 1 && n <= r.groups[g].count {
-		return r.groups[g].first + n - 1, true
-	}
-	return 0, false
-}
-
-// splitID takes GROUP-N apart. N is zero if the id is not of that form.
-func splitID(id string) (group string, n int) {
-	dash := strings.LastIndexByte(id, '-')
-	if digits := id[dash+1:]; dash > 0 && digits != "" && digits[0] >= '1' && digits[0] <= '9' {
-		if n, err := strconv.Atoi(digits); err == nil {
-			return id[:dash], n
-		}
-	}
-	return "", 0
-}
-
-// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads its shard.
-func (r *Roster) ID(index int) (string, error) {
-	s, i, err := r.ShardWith(index)
-	if err != nil {
-		return "", err
-	}
-	return string(s.AppendID(nil, i)), nil
-}
-
-// drawnCache is a resolver that is somebody's upstream, with the greatest Depth of its behaviours.
-type drawnCache struct {
-	Resolver
-	depth int
-}
-
-// Cache returns the resolver at an index that is among somebody's Upstreams. It may be opaque,
-// and then have no behaviours. It is drawn once and shared, so the caller must not change it.
-func (r *Roster) Cache(index int) (*Resolver, error) {
-	cache, err := r.cache(index)
-	if err != nil {
-		return nil, err
-	}
-	return &cache.Resolver, nil
-}
-
-// Depth returns the length of the longest chain of caches above a behaviour, through any of their
-// candidates. A cache is less deep than all its clients, so going by depth reaches it first.
-func (r *Roster) Depth(b *Behaviour) (depth int, err error) {
-	for _, index := range b.Upstreams {
-		cache, err := r.cache(index)
-		if err != nil {
-			return 0, err
-		}
-		depth = max(depth, cache.depth+1)
-	}
-	return depth, nil
-}
-
-func (r *Roster) cache(index int) (*drawnCache, error) {
-	if drawn, ok := r.drawnCaches.Load(index); ok {
-		return drawn.(*drawnCache), nil
-	}
-	s, i, err := r.ShardWith(index)
-	if err != nil {
-		return nil, err
-	}
-	cache := new(drawnCache)
-	s.Draw(i, &cache.Resolver)
-	for k := range cache.Behaviours {
-		depth, err := r.Depth(&cache.Behaviours[k])
-		if err != nil {
-			return nil, err
-		}
-		cache.depth = max(cache.depth, depth)
-	}
-	r.drawnCaches.Store(index, cache)
-	return cache, nil
-}
-
-// ShardWith returns a shard and a position in it that stand for the resolver at an index. A cache needs no loading.
-func (r *Roster) ShardWith(index int) (*Shard, int, error) {
-	if cache, ok := r.caches[index]; ok {
-		return &Shard{roster: r, table: cache.table}, cache.i, nil
-	}
-	if index < 0 || index >= r.total {
-		return nil, 0, fmt.Errorf("there is no resolver %d among %d", index, r.total)
-	}
-	s, err := r.Shard(r.ShardOf(index))
-	if err != nil {
-		return nil, 0, err
-	}
-	return s, index - s.First, nil
-}
