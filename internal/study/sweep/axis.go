@@ -167,13 +167,13 @@ func parseSpan(item string) (*span, error) {
 	}
 	lowText, rest, _ := strings.Cut(item, "..")
 	highText, strideText, hasStride := strings.Cut(rest, "/")
-	cause := "its ends are not two numbers, shares, durations or dates"
+	var cause string
 	for _, s := range scales {
 		low, lowErr := s.parse(lowText)
 		high, highErr := s.parse(highText)
 		if err := cmp.Or(lowErr, highErr); err != nil {
 			if lowErr == nil || highErr == nil { // The end that it reads says what the other should be.
-				cause = fault.From(err).Message
+				cause = cmp.Or(cause, fault.From(err).Message)
 			}
 			continue
 		}
@@ -204,7 +204,7 @@ func parseSpan(item string) (*span, error) {
 		}
 		return found, nil
 	}
-	return nil, notRange(cause)
+	return nil, notRange(cmp.Or(cause, "its ends are not two numbers, shares, durations or dates"))
 }
 
 func parseDecimal(text string) (int64, error) { return input.ParseDecimal(text, input.Whole) }
