@@ -42,7 +42,7 @@ func newPolls() *polls {
 // isDue holds none if the play's budget is about to end it anyway.
 func (p *polls) isDue(spent float64) bool {
 	if p.began.IsZero() {
-		p.began = time.Now()
+		p.began, p.due = time.Now(), time.Now().Add(p.first)
 	}
 	return float64(time.Since(p.began))*(1-spent) >= float64(worthTelling)*spent && p.isOver()
 }

@@ -13,7 +13,7 @@ import (
 
 // mostRelayed is how many parts a relay passes on as they came. Merging
 // so few would hold the round up for longer than it spares the leader.
-const mostRelayed = 8
+const mostRelayed = 64
 
 var errSuperseded = fault.Unavailablef("another coordinator has taken the run over")
 

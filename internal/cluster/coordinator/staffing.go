@@ -148,8 +148,8 @@ type candidate struct {
 	link.Node
 	// rank is its speed with the noise left in, which is still the best guess.
 	speed, rank float64
-	// plays counts the others that it works on.
-	plays int
+	// plays counts the others that it works on, or did at its last heartbeat. It is sure to be in those that are booked.
+	plays, booked int
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
 }
@@ -169,9 +169,9 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 		if !m.peer {
 			w.Coordinator = c.node.Name
 		}
-		w.plays = max(booked[w.Instance], w.Plays)
+		w.plays, w.booked = max(booked[w.Instance], w.Plays), booked[w.Instance]
 		if slices.Contains(p.crew, w.Instance) {
-			w.plays = max(w.plays-1, 0)
+			w.plays, w.booked = max(w.plays-1, 0), max(w.booked-1, 0)
 		}
 		stranded := m.status.Threads == 0 // Its coordinator could not fetch the inputs.
 		if !stranded && !seen[w.Instance] && !slices.Contains(p.barred, w.Instance) {
@@ -185,10 +185,11 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 // sortCandidates prefers the workers of the conductor's coordinator a little, since their cues take one hop less.
 func sortCandidates(all []candidate, near string) {
 	worth := func(w *candidate) float64 {
+		worth := w.rank / float64(1+w.plays+2*w.booked)
 		if w.Coordinator == near {
-			return 1.1 * w.rank / float64(1+2*w.plays)
+			return 1.1 * worth
 		}
-		return w.rank / float64(1+2*w.plays)
+		return worth
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(worth(&b), worth(&a)), cmp.Compare(b.Memory, a.Memory), cmp.Compare(a.lot, b.lot))

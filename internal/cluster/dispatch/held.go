@@ -54,7 +54,7 @@ func (p *Pool[R]) awaitWorkersOf(relay *member) {
 
 // welcome follows any growth of the pool. Once most of the awaited workers are back, the rest are close behind or dead.
 func (p *Pool[R]) welcome() {
-	if 4*(p.regroupThreads-p.Threads(false)) < p.lostThreads {
+	if 2*(p.regroupThreads-p.Threads(false)) < p.lostThreads {
 		p.regroupTill = min(p.regroupTill, p.now+regroup/4)
 	}
 	p.repair()

@@ -206,6 +206,7 @@ func (p *Pool[R]) Leave(id MemberID) {
 	wasLive := p.live(m)
 	m.gone = true
 	if wasLive {
+		p.regroupThreads -= m.threads
 		p.awaitWorkersOf(m)
 	}
 	delete(p.byID, id)

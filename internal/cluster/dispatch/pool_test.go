@@ -360,6 +360,20 @@ func TestTheLastFewOfALostRelaysWorkersAreHardlyAwaited(t *testing.T) {
 	}
 }
 
+func TestWorkersThatDieWithARelayAreNotAwaited(t *testing.T) {
+	w := newWorld(t, 10, 1, 1)
+	w.join(4, 4, true)
+	for _, lost := range []int{10, 0, 1, 2} {
+		w.kill(lost)
+	}
+	for range 4 {
+		w.join(1, 1, false)
+	}
+	if w.pool.Regrouping() {
+		t.Error("all of the relay's workers are back, and the pool still waits")
+	}
+}
+
 func TestShardsGoToThoseWhoHoldThem(t *testing.T) {
 	w := newWorld(t, 0, 0, 0)
 	want := map[Range]MemberID{}

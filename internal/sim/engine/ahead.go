@@ -35,10 +35,15 @@ type guesses struct {
 	group  parallel.Group
 }
 
-// beginEarly guesses at those up to a number, before the records are known, as far as threads would be idle.
-func (c *confirmation) beginEarly(ctx context.Context, through int) {
-	if c.Job.plan.Limits == nil || slices.Min(c.solved.Census.MostFrom) == keyset.Never {
-		return
+// beginEarly guesses at the first few, as far as threads would be idle.
+func (c *confirmation) beginEarly(ctx context.Context) {
+	through := 0
+	switch s := c.solved; {
+	case c.Job.plan.Limits == nil, slices.Min(s.Census.MostFrom) == keyset.Never:
+	case slices.ContainsFunc(s.Played, (*playedPhase).dropped):
+		through = mostEarly
+	case slices.Contains(s.Census.Doubtful, true): // That with the most load is then nearly sure, and the longest.
+		through = 1
 	}
 	for number := len(c.guesses.latest) + 1; number <= min(through, c.abreast(false)-1); number++ {
 		c.begin(ctx, c.further(number, c.Job.Phases(), c.likelyCalm(number)))

@@ -69,6 +69,7 @@ func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) error
 		return nil
 	}
 	r.enter(Confirming)
+	c.beginEarly(ctx) // A new leader may have had too few workers before.
 	stakes, err := r.largestStakes(ctx)
 	if err == nil {
 		c.stakes = stakes[:1+mostReplayed(r.Job.roster.Len())]

@@ -68,15 +68,11 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	}
 	c := r.newConfirmation(solved)
 	defer c.guesses.dismiss()
-	if slices.Contains(solved.Census.Doubtful, true) { // That with the most load is then nearly sure, and the longest.
-		c.beginEarly(ctx, 1)
-	}
+	c.beginEarly(ctx)
 	if err := r.solve(ctx, solved); err != nil {
 		return nil, nil, err
 	}
-	if slices.ContainsFunc(solved.Played, (*playedPhase).dropped) {
-		c.beginEarly(ctx, mostEarly)
-	}
+	c.beginEarly(ctx)
 	r.enter(Judging)
 	task := r.Job.NewTask(solved.Shares, r.FirstPhase)
 	confirms := r.Job.plan.Limits != nil && slices.Contains(solved.shortOfMost(), true)
