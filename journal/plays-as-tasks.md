@@ -10,6 +10,9 @@ At 2c2f673d the leader conducted every play, held a `go`'s lotteries in turn, an
 - **Each leg goes on a shelf** under the hash of its phase's key and of what the play was given up to that phase. The census goes there too. A lost leader's successor and an amended plan take the same path: they rehearse from the top, and find the work done. That deleted the checkpoint's own record of trials and findings.
 - **Errands** are rounds with positions of their own: the poll, the largest stakes, other lots, other hours and denials. They travel as any task does, so the cluster needed no change for them.
 - **Early plays.** With idle threads, further lotteries begin on a guess: that with the most load beside the records' play, and two more after it. Beginning all three at once [starved the first](scheduler-on-machines.md). A leg is used only if its key is the one that the real order has.
+- **Guesses replaced batches** (5011b211). The lotteries are taken strictly one at a time, and each is looked up among those that are under way. A guess is played at once, and judged once it is wanted as things stand. So there is one mechanism for early plays and for plays side by side.
+
+**Not built:** beginning that with the most load beside the records' play on a single machine, where no thread is idle for long. It would take about a quarter off a `go`, and add as much or more to a run that overload makes a `no-go`. Of 21 random workloads of 40,000 resolvers at 2% (`random-8801` to `-8824`, of which three did not end in a minute), six were a `go`, and 15 had a `no-go` in a phase with drops. A poll without drops cannot tell those apart.
 
 Two things kept a leg from being a function of its key.
 

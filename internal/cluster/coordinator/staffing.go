@@ -148,7 +148,7 @@ type candidate struct {
 	link.Node
 	// rank is its speed with the noise left in, which is still the best guess.
 	speed, rank float64
-	// plays counts the others that it works on, or did at its last heartbeat. It is sure to be in those that are booked.
+	// plays counts the others that it works on, or did at its last heartbeat. It surely has those that are booked.
 	plays, booked int
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
