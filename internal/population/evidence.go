@@ -20,13 +20,13 @@ type Evidence struct {
 // and is dated no earlier than that evidence in any of some later rosters. It returns nil if there is none.
 func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roster) (*Evidence, error) {
 	return r.findEvidence(ctx, func(s *Shard) (*Evidence, error) {
-		found, err := s.findEvidence(second, hindsightOf(later), func(at int64) keyset.Span {
+		found, err := s.findEvidence(second, findersOf(later), func(at int64) keyset.Span {
 			return keyset.Span{From: at, To: keyset.Never}
 		})
 		if found != nil || err != nil {
 			return found, err
 		}
-		return s.findSetting(second, hindsightOf(later))
+		return s.findSetting(second, findersOf(later))
 	})
 }
 
@@ -34,7 +34,7 @@ func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roste
 // corrected it. It returns nil if there is none.
 func (r *Roster) ObservedSince(ctx context.Context, second int64, later *Roster) (*Evidence, error) {
 	return r.findEvidence(ctx, func(s *Shard) (*Evidence, error) {
-		return s.findEvidence(second-1, hindsightOf([]*Roster{later}), func(at int64) keyset.Span {
+		return s.findEvidence(second-1, findersOf([]*Roster{later}), func(at int64) keyset.Span {
 			return keyset.Span{From: second, To: at + 1}
 		})
 	})
@@ -42,7 +42,7 @@ func (r *Roster) ObservedSince(ctx context.Context, second int64, later *Roster)
 
 // Upholds reports whether some earlier roster's evidence stands, with a date that is no earlier than a second.
 func (r *Roster) Upholds(e Evidence, second int64) (bool, error) {
-	return hindsightOf([]*Roster{r}).upholds(e.ID, keyset.Span{From: second, To: e.At + 1}, new(Resolver))
+	return findersOf([]*Roster{r}).upholds(e.ID, keyset.Span{From: second, To: e.At + 1}, new(Resolver))
 }
 
 // findEvidence returns the first that a search finds in any shard.
@@ -71,7 +71,7 @@ func (r *Roster) findEvidence(ctx context.Context, search func(*Shard) (*Evidenc
 	return nil, err
 }
 
-func (s *Shard) findEvidence(second int64, later hindsight, within func(int64) keyset.Span) (*Evidence, error) {
+func (s *Shard) findEvidence(second int64, later laterRosters, within func(int64) keyset.Span) (*Evidence, error) {
 	var room Resolver
 	for i := range s.Len() {
 		if at := s.observedAt(i, &room); at > second {
@@ -89,7 +89,7 @@ func (s *Shard) findEvidence(second int64, later hindsight, within func(int64) k
 }
 
 // findSetting finds the first setting from after a second whose date no later roster has taken back.
-func (s *Shard) findSetting(second int64, later hindsight) (*Evidence, error) {
+func (s *Shard) findSetting(second int64, later laterRosters) (*Evidence, error) {
 	for i := range s.Len() {
 		if at := s.settingsAt(i); at > second {
 			found := &Evidence{string(s.AppendID(nil, i)), at}
@@ -103,20 +103,20 @@ func (s *Shard) findSetting(second int64, later hindsight) (*Evidence, error) {
 	return nil, nil
 }
 
-func (h hindsight) upholdsSetting(e Evidence) (bool, error) {
-	for k := range h {
-		if i, stays, err := h[k].find(e.ID); err != nil || !stays || h[k].settingsAt(i) < e.At {
+func (l laterRosters) upholdsSetting(e Evidence) (bool, error) {
+	for k := range l {
+		if i, stays, err := l[k].find(e.ID); err != nil || !stays || l[k].settingsAt(i) < e.At {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// hindsight is the rosters that came after some evidence.
-type hindsight []finder
+// laterRosters is the rosters that came after some evidence.
+type laterRosters []finder
 
-func hindsightOf(later []*Roster) hindsight {
-	finders := make(hindsight, len(later))
+func findersOf(later []*Roster) laterRosters {
+	finders := make(laterRosters, len(later))
 	for k, roster := range later {
 		finders[k].roster = roster
 	}
@@ -125,18 +125,18 @@ func hindsightOf(later []*Roster) hindsight {
 
 // upholds reports whether a resolver may, by each of them, have been seen within a span. A newer observation says
 // nothing against that, unless it comes with a list of the earlier ones.
-func (h hindsight) upholds(id string, span keyset.Span, room *Resolver) (bool, error) {
-	for k := range h {
-		i, stays, err := h[k].find(id)
+func (l laterRosters) upholds(id string, span keyset.Span, room *Resolver) (bool, error) {
+	for k := range l {
+		i, stays, err := l[k].find(id)
 		if err != nil || !stays {
 			return false, err
 		}
-		at := h[k].observedAt(i, room)
-		retracted := h[k].isDerived() && h[k].table.stated[i].Retracted != ""
-		listed := at >= span.To && (retracted || h[k].drawing(i, 0).recipe[value.SeenBefore] != 0)
+		at := l[k].observedAt(i, room)
+		retracted := l[k].isDerived() && l[k].table.stated[i].Retracted != ""
+		listed := at >= span.To && (retracted || l[k].drawing(i, 0).recipe[value.SeenBefore] != 0)
 		upheld := at >= span.From
 		if listed {
-			upheld, err = h[k].seenWithin(i, span)
+			upheld, err = l[k].seenWithin(i, span)
 		}
 		if err != nil || !upheld {
 			return false, err

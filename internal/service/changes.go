@@ -43,7 +43,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	c.to = amend.Inputs
 	resolvers, err := difference(run.Seed)
 	if err == nil && run.Actual && resolvers.Promises {
-		err = l.checkNewMends(ctx, run, c)
+		err = l.checkNewPromises(ctx, run, c)
 	}
 	if err != nil {
 		return amend, err
@@ -75,9 +75,9 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	return amend, err
 }
 
-// checkNewMends refuses a new mend that could act before a real rollover's present: its latest date performed or
+// checkNewPromises refuses a new one that could act before a real rollover's present: its latest date performed or
 // observed on any seed, or the day of any saved signals.
-func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) error {
+func (l *Local) checkNewPromises(ctx context.Context, run journal.Run, c change) error {
 	present := keyset.Always
 	for _, seed := range run.AllSeeds() {
 		before, err := l.roster(ctx, c.before, seed)

@@ -15,7 +15,7 @@ import (
 
 const compliancePath = "mends.owners-who-comply"
 
-// compliance is the part of the owners named in mends who do as they promised. Each value is a whole number of them.
+// compliance is the part of the owners named in promises who do as they promised. Each value is a whole number of them.
 func compliance(owners int) sweep.Assumption {
 	return sweep.Assumption{Path: compliancePath, Value: "100%", Scaled: func(factor float64) string {
 		const steps = 10_000
@@ -56,11 +56,11 @@ func (s *study) rankPromisers(ctx context.Context) error {
 	return nil
 }
 
-// promisers returns the owners that a population's mends name, in an order that only the seed decides.
+// promisers returns the owners that a population's promises name, in an order that only the seed decides.
 func promisers(m *population.Manifest, seed uint64) []string {
 	places := map[string]draw.Key{}
-	for _, mend := range m.Promises {
-		for _, owner := range mend.Owners {
+	for _, promise := range m.Promises {
+		for _, owner := range promise.Owners {
 			places[owner] = draw.NewKey(seed, []byte(owner))
 		}
 	}
@@ -81,8 +81,8 @@ func withCompliance(m *population.Manifest, share string, owners []string) (*pop
 	}
 	fewer := *m
 	fewer.Promises = slices.Clone(m.Promises)
-	for i, mend := range fewer.Promises {
-		fewer.Promises[i].Owners = slices.DeleteFunc(slices.Clone(mend.Owners),
+	for i, promise := range fewer.Promises {
+		fewer.Promises[i].Owners = slices.DeleteFunc(slices.Clone(promise.Owners),
 			func(o string) bool { return !complies[o] })
 	}
 	return &fewer, nil

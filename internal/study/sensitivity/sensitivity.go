@@ -32,8 +32,8 @@ type Result struct {
 	Run    string  `json:"run"`
 	Users  int64   `json:"users"`
 	Factor float64 `json:"factor"`
-	// Reading is that of the run's whole plan as it stands.
-	Reading
+	// Outcome is that of the run's whole plan as it stands.
+	Outcome
 	report.Basis
 	// Except names the causes that the plan's limits, and so the worst minutes, leave out.
 	Except []string `json:"except,omitempty"`
@@ -56,23 +56,23 @@ type Result struct {
 	Stopped bool `json:"stopped,omitempty"`
 }
 
-// A Reading is what one rehearsal came to.
-type Reading struct {
+// An Outcome is what one rehearsal came to.
+type Outcome struct {
 	// WorstUsers is the users failing in the worst minute of any phase.
 	WorstUsers int64           `json:"worst_users"`
 	Decision   report.Decision `json:"decision"`
 }
 
-// A Seed is the reading with other draws.
+// A Seed is the outcome with other draws.
 type Seed struct {
 	Seed uint64 `json:"seed"`
-	Reading
+	Outcome
 }
 
-// A Point is the reading with another value.
+// A Point is the outcome with another value.
 type Point struct {
 	Value string `json:"value"`
-	Reading
+	Outcome
 }
 
 // An Effect is what one assumption does.
@@ -170,7 +170,7 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 		s.Effects = append(s.Effects, &Effect{Name: a.Path, Value: a.Value, assumption: a})
 	}
 	s.Seeds = make([]Seed, s.query.Seeds)
-	s.Seeds[0] = Seed{s.seed, s.Reading}
+	s.Seeds[0] = Seed{s.seed, s.Outcome}
 	others, varying := len(s.Seeds)-1, stage{1, "varying assumptions and seeds", s.inFlight()}
 	err := s.each(ctx, varying, others+2*len(assumptions), func(ctx context.Context, i int) error {
 		if i < others {

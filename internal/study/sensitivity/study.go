@@ -42,7 +42,7 @@ type study struct {
 	effort journal.Effort
 	// past counts the phases of a real rollover that are over.
 	past int
-	// promisers has the owners that mends name, the one who matters most last.
+	// promisers has the owners that promises name, the one who matters most last.
 	promisers []string
 	base      report.Report
 	// unlimited is base against a root that drops nothing, if base had any overload to play.
@@ -73,7 +73,7 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	}
 	s.base, err = s.rehearse(ctx, s.manifest, s.asTheRun)
 	s.Users = s.base.Users
-	s.Reading, s.Basis = read(s.base), s.base.Basis
+	s.Outcome, s.Basis = read(s.base), s.base.Basis
 	if s.plan.Limits != nil {
 		s.Except = s.plan.Limits.Except
 	}
@@ -119,20 +119,20 @@ func (s *study) each(ctx context.Context, at stage, n int, do func(context.Conte
 	})
 }
 
-// assumptions lists those of the population's mends, and of its groups.
+// assumptions lists those of the population's promises, and of its groups.
 // If those are too many, it keeps the ones of the groups that hurt the most users.
-func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) {
+func (s *study) assumptions() (ofPromises, ofGroups []sweep.Assumption, err error) {
 	file, err := s.manifest.YAML()
 	if err != nil || len(file) == 0 {
 		return nil, nil, err
 	}
 	all, err := sweep.Assumptions(file, s.plan.Start)
 	if len(s.promisers) > 0 {
-		ofMends = append(ofMends, compliance(len(s.promisers)))
+		ofPromises = append(ofPromises, compliance(len(s.promisers)))
 	}
 	for _, a := range all {
 		if a.Group == "" {
-			ofMends = append(ofMends, a)
+			ofPromises = append(ofPromises, a)
 		} else {
 			ofGroups = append(ofGroups, a)
 		}
@@ -147,7 +147,7 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 		return cmp.Compare(harm[b.Group], harm[a.Group])
 	})
 	s.Omitted = max(len(ofGroups)-mostAssumptions, 0)
-	return ofMends, ofGroups[:len(ofGroups)-s.Omitted], err
+	return ofPromises, ofGroups[:len(ofGroups)-s.Omitted], err
 }
 
 // rehearseWith rehearses the whole population with another value for one of its assumptions.
@@ -183,12 +183,12 @@ func (s *study) with(m *population.Manifest, a sweep.Assumption, value string) (
 	return m.WithYAML(file)
 }
 
-func read(r report.Report) Reading {
-	reading := Reading{Decision: r.Decision}
+func read(r report.Report) Outcome {
+	outcome := Outcome{Decision: r.Decision}
 	for _, phase := range r.Phases {
-		reading.WorstUsers = max(reading.WorstUsers, analysis.WorstUsers(phase))
+		outcome.WorstUsers = max(outcome.WorstUsers, analysis.WorstUsers(phase))
 	}
-	return reading
+	return outcome
 }
 
 // margin is the sum of the phases'. The least is often that of a phase which the assumption does not touch.

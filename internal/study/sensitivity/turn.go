@@ -49,7 +49,7 @@ func (s *study) findTurns(ctx context.Context) error {
 	})
 }
 
-// isPromise reports whether the effect is that of a mend, which may hang on the draw of a single resolver.
+// isPromise reports whether the effect is that of a promise, which may hang on the draw of a single resolver.
 func (e *Effect) isPromise() bool { return e.assumption.Group == "" }
 
 func (s *study) turns(p Point) bool { return p.Decision != s.Decision }
