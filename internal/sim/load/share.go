@@ -101,6 +101,25 @@ func (s *Site) serve(transport keyset.Transport, tries, floods Rate) Share {
 	return shareOf(Rate(free)*PerSecond, tries, floods)
 }
 
+// RoomBeside returns how many tries can be sent over each transport beside some floods, and leave the site doing what
+// it does with those alone. It also reports whether that is to answer all.
+func (s *Site) RoomBeside(floods *Traffic) (udp, tcp Rate, fit bool) {
+	udp, fit = s.roomBeside(keyset.UDP, floods.OverUDP())
+	share := All
+	if !fit {
+		share = s.serve(keyset.UDP, 0, floods.OverUDP())
+	}
+	tcp, fitsTCP := s.roomBeside(keyset.TCP, floods.OverTCP(share))
+	return udp, tcp, fit && fitsTCP
+}
+
+func (s *Site) roomBeside(transport keyset.Transport, floods Rate) (_ Rate, fit bool) {
+	if room := RoomFor(s.Free(transport)); floods <= room {
+		return room - max(floods, 0), true
+	}
+	return floods / floodsPerTry, false
+}
+
 // RefusesAny reports whether any of a load reaches a transport that has no capacity at all.
 func (s *Site) RefusesAny(o *Offered) bool {
 	for way := OverUDP; way <= OverBoth && s.Refuses != 0; way++ {

@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
+	"halvard.example/rollcall/plan"
 )
 
 // collect adds up the troupes' answers.
@@ -27,6 +28,9 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
 	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
 	parallel.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
+	for _, a := range answers {
+		a.Release()
+	}
 	return found
 }
 
@@ -63,18 +67,23 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 
 // takeLoads does so with a stripe's. It takes the lists of each page together, while its blocks are near.
 func (p *Play) takeLoads(answers []*troupe.Answer, stripe int) {
+	const placeBits = 32
 	var lists [][]troupe.Point
 	for _, a := range answers {
 		lists = append(lists, a.Loads[stripe]...)
 	}
-	pageOf := func(list []troupe.Point) int { return int(list[0].At >> load.PageBits) }
-	slices.SortFunc(lists, func(a, b []troupe.Point) int { return pageOf(a) - pageOf(b) })
-	for _, list := range lists {
-		for _, point := range list {
-			if page := p.sites[point.Site()].pageOf(point); page.block != nil {
-				page.block.add(point)
+	order := make([]int64, len(lists))
+	for place, list := range lists {
+		order[place] = (int64(list[0].At>>load.PageBits)*plan.MaxSites+int64(list[0].Site()))<<placeBits | int64(place)
+	}
+	slices.Sort(order)
+	for _, key := range order {
+		for list := lists[uint32(key)]; len(list) > 0; {
+			if page := p.sites[list[0].Site()].pageOf(list[0]); page.block != nil {
+				list = page.block.add(list)
 			} else {
-				page.wait(point)
+				page.wait(list[0])
+				list = list[1:]
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package play
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -13,18 +14,25 @@ type excess struct {
 	from, to int64
 	load.Offered
 	site *load.Site
+	// If it is rough, it leaves out the tries that are too few to change the shares which its floods have by themselves.
+	rough bool
 }
 
 // excesses yields those of a span. Where the floods fit, it looks only at the suspects, which must all have tries.
-func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seconds) iter.Seq[*excess] {
+func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seconds, rough bool) iter.Seq[*excess] {
 	return func(yield func(*excess) bool) {
-		e := excess{to: span.From - b.zero}
+		e := excess{to: span.From - b.zero, rough: rough}
 		e.Floods = b.floodsBefore(e.to, b.floods)
 		for e.to < span.To-b.zero {
 			regime := s.RegimeAt(b.zero + e.to)
 			e.site = &regime.Sites[b.site]
-			for end := min(regime.To, span.To) - b.zero; b.next(&e, end, suspects); {
-				if !yield(&e) {
+			for end := min(regime.To, span.To) - b.zero; e.to < end; {
+				if b.stepped.Has(e.to) {
+					for way, step := range &b.steps[b.stepAt[e.to]] {
+						e.Floods[way] += step
+					}
+				}
+				if !b.yieldEven(&e, b.stepped.First(e.to+1, end), suspects, yield) {
 					return
 				}
 			}
@@ -32,47 +40,42 @@ func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seco
 	}
 }
 
-// next takes an excess on to the next, and reports whether there is one before an end.
-func (b *block) next(e *excess, end int64, suspects *load.Seconds) bool {
-	e.from = b.firstOver(e, end, suspects)
-	e.to = e.from
-	switch {
-	case e.from == end:
-		return false
-	case b.tried.Has(e.from):
-		e.Tries = b.tries[e.from]
-		for e.to++; e.to < end && !b.stepped.Has(e.to) && b.tried.Has(e.to) && b.tries[e.to] == e.Tries; {
-			e.to++
+// yieldEven yields those before an end, up to which the floods stay as they are.
+func (b *block) yieldEven(e *excess, end int64, suspects *load.Seconds, yield func(*excess) bool) bool {
+	udp, tcp, fit := e.site.RoomBeside(&e.Floods)
+	if !fit && !e.rough {
+		udp, suspects = math.MinInt64, &b.tried
+	}
+	for e.to < end {
+		e.from, e.to = e.to, b.firstOver(udp, tcp, e.to, end, suspects)
+		switch {
+		case e.to == e.from:
+			e.Tries = b.triesAt(e.from)
+			for e.to++; e.to < end && b.triesAt(e.to) == e.Tries; {
+				e.to++
+			}
+		case fit:
+			continue
+		default:
+			e.Tries = load.Traffic{}
 		}
-	default:
-		e.Tries = load.Traffic{}
-		e.to = b.stepped.First(e.from+1, b.tried.First(e.from, end))
+		if !yield(e) {
+			return false
+		}
 	}
 	return true
 }
 
-// firstOver returns the second in which that begins, or else the end. It takes the floods on to there.
-func (b *block) firstOver(e *excess, end int64, suspects *load.Seconds) int64 {
-	for at := e.to; at < end; {
-		if b.stepped.Has(at) {
-			for way, step := range &b.steps[at] {
-				e.Floods[way] += step
-			}
-		}
-		udp := load.RoomFor(e.site.Free(keyset.UDP)) - e.Floods[load.OverUDP-1] - e.Floods[load.OverBoth-1]
-		tcp := load.RoomFor(e.site.Free(keyset.TCP)) - e.Floods[load.OverTCP-1] - e.Floods[load.OverBoth-1]
-		if min(udp, tcp) < 0 {
-			return at
-		}
-		even := b.stepped.First(at+1, min(at|63+1, end))
-		for rest := suspects[at>>6] >> (at & 63) &^ (^uint64(0) << (even - at)); rest != 0; rest &= rest - 1 {
-			second := at + int64(bits.TrailingZeros64(rest))
-			tries := &b.tries[second]
-			if both := tries[load.OverBoth-1]; tries[load.OverUDP-1]+both > udp || tries[load.OverTCP-1]+both > tcp {
+// firstOver returns the first suspect, from one second up to an end, that has more tries than some room. Or the end.
+func (b *block) firstOver(udp, tcp load.Rate, at, end int64, suspects *load.Seconds) int64 {
+	overUDP, overTCP, overBoth := b.tries[load.OverUDP-1], b.tries[load.OverTCP-1], b.tries[load.OverBoth-1]
+	for ; at < end; at = at | 63 + 1 {
+		for rest := suspects[at>>6] >> (at & 63) &^ (^uint64(0) << (end - at)); rest != 0; rest &= rest - 1 {
+			second := (at + int64(bits.TrailingZeros64(rest))) & (load.PageSeconds - 1)
+			if both := overBoth[second]; overUDP[second]+both > udp || overTCP[second]+both > tcp {
 				return second
 			}
 		}
-		at = even
 	}
 	return end
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"unsafe"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
@@ -79,7 +78,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		ration: troupe.MostRation,
 	}
 	const forBlocks = 3 // The rest is for points and rhythms.
-	p.mostBlocks = max(int(p.Room/forBlocks/int64(len(stage.Schedule.Sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+	p.mostBlocks = max(int(p.Room/forBlocks/int64(len(stage.Schedule.Sites)+1)/mostInBlock), 8)
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
@@ -196,6 +195,9 @@ func (p *Play) build(cue *troupe.Cue) {
 		}
 		return cue.Ahead
 	})
+	for _, s := range p.sites {
+		s.expect(cue.Ahead)
+	}
 }
 
 // buildUpTo has each site do so for a second of its own. It returns how far all have come.

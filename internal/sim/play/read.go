@@ -46,12 +46,13 @@ func (s *site) extract(x *extract, b *block, span keyset.Span) {
 	served, all := x.served[:0], storms(x.storms[:0])
 	suspects := b.tried
 	suspects.Meet(&b.losing)
-	for e := range b.excesses(s.Schedule, span, &suspects) {
+	rough := s.WithoutFigures && s.dropped
+	for e := range b.excesses(s.Schedule, span, &suspects, rough) {
 		if !b.losing.Has(e.from) {
 			continue
 		}
 		stretch := keyset.Span{From: b.zero + e.from, To: b.zero + e.to}
-		if !s.WithoutFigures || !s.dropped {
+		if !rough {
 			udp, tcp := e.site.ServeEach(&e.Offered)
 			served = append(served, load.Served{})
 			served[len(served)-1].Set(stretch, &e.Offered, udp, tcp)

@@ -22,7 +22,7 @@ type rhythm struct {
 // A row holds the tries in so many seconds as a page has. Those that are sounding have any.
 type row struct {
 	sounding load.Seconds
-	tries    [load.PageSeconds]load.Rate
+	tries    cells
 }
 
 func (r *rhythm) phaseOf(second int64) int64 { return (second%r.period + r.period) % r.period }
@@ -47,25 +47,29 @@ func (r *rhythm) add(second int64, amount load.Rate) {
 
 // sound adds its tries to a block.
 func (r *rhythm) sound(b *block) {
-	const oneIn = 3
+	const oneIn = 6
 	b.total += r.total / load.Rate(r.period) * load.PageSeconds
-	dense := oneIn*r.sounding > r.period
-	if dense {
-		b.tryAll()
+	if r.sounding == 0 {
+		return
 	}
-	for at, phase := int64(0), r.phaseOf(b.zero); at < load.PageSeconds && r.sounding > 0; {
+	cells, dense := b.cellsOf(r.way), oneIn*r.sounding > r.period
+	if dense {
+		b.tried.Fill(0, load.PageSeconds)
+	}
+	for at, phase := int64(0), r.phaseOf(b.zero); at < load.PageSeconds; {
 		part, from := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
 		length := min(load.PageSeconds-max(at, from), r.period-phase)
-		switch way := r.way - 1; {
+		switch {
 		case part == nil:
 		case dense:
-			seconds := b.tries[at:][:length]
+			seconds := cells[at:][:length]
 			for i, tries := range part.tries[from:][:length] {
-				seconds[i][way] += tries
+				seconds[i] += tries
 			}
 		default:
 			for i := range part.sounding.Each(from, from+length) {
-				b.triesOf(at + i - from)[way] += part.tries[i]
+				cells[at+i-from] += part.tries[i]
+				b.tried.Add(at + i - from)
 			}
 		}
 		at, phase = at+length, (phase+length)%r.period
@@ -115,11 +119,13 @@ func (all *rhythms) fill(b *block, points []troupe.Point) {
 	for _, r := range *all {
 		r.sound(b)
 	}
-	for _, p := range points {
+	for len(points) > 0 {
+		p := points[0]
 		if p.Period() == 0 {
-			b.add(p)
+			points = b.add(points)
 			continue
 		}
+		points = points[1:]
 		all.add(p)
 		for try := range changesOf(p, b.zero+load.PageSeconds) {
 			b.addTry(try)

@@ -181,6 +181,15 @@ func (s *site) build(until int64) int64 {
 	return until
 }
 
+// expect gives the watched pages before a second empty blocks, if there is ample room. Their points then need not wait.
+func (s *site) expect(until int64) {
+	for number := s.built; number<<load.PageBits < until && s.blocks < s.mostBlocks/2; number++ {
+		if page := s.pageAt(number); page.watched && page.block == nil {
+			page.block = s.newBlock(number)
+		}
+	}
+}
+
 func (p *page) fill(all *rhythms) {
 	all.fill(p.block, p.waiting)
 	if p.waiting != nil {
@@ -222,7 +231,7 @@ func (s *site) newBlock(number int64) (b *block) {
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
 	} else {
-		b = new(block)
+		b = newBlock()
 	}
 	b.open(s.number, max(number<<load.PageBits, s.frontier))
 	s.blocks++

@@ -122,7 +122,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	for i := range lengths {
 		lengths[i] = in.Int()
 	}
-	encoded, sets := make([][]byte, len(lengths)), make([][Stripes][]Point, len(lengths))
+	encoded, sets := make([][]byte, len(lengths)), make([]decoded, len(lengths))
 	for i, length := range lengths {
 		encoded[i] = in.Take(length)
 	}
@@ -133,16 +133,15 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 		sets[i], err = decodePoints(encoded[i])
 		return err
 	})
-	a.Bounds = sets[len(sets)-1][:]
-	for i, set := range sets[:len(sets)-1] {
-		for stripe, list := range set {
-			switch {
-			case len(list) == 0:
-			case i%2 == 0:
-				a.Loads[stripe] = append(a.Loads[stripe], list)
-			default:
-				a.Beats[stripe] = append(a.Beats[stripe], list)
-			}
+	for i, set := range sets {
+		a.pieces = append(a.pieces, set.pieces...)
+		if i == len(sets)-1 {
+			a.Bounds = set.lists
+			break
+		}
+		stripes := [...]*[Stripes][][]Point{&a.Loads, &a.Beats}[i%2]
+		for _, list := range set.lists {
+			stripes[list[0].stripe()] = append(stripes[list[0].stripe()], list)
 		}
 	}
 	return err

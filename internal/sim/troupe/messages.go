@@ -87,6 +87,16 @@ type Answer struct {
 	Loads  [Stripes][][]Point
 	Beats  [Stripes][][]Point
 	Bounds [][]Point
+	// pieces holds the memory of those, if they were decoded.
+	pieces []*piece
+}
+
+// Release lets later answers have its memory.
+func (a *Answer) Release() {
+	for _, own := range a.pieces {
+		pieces.Put(own)
+	}
+	a.pieces = nil
 }
 
 // Points counts those of its Loads and Beats.
@@ -107,6 +117,11 @@ type Point struct {
 	// At is a second, or for a bound the number of the page from which it is higher.
 	At int32
 	Figure
+}
+
+// IsBeside reports whether it has the figure and the page of another.
+func (p Point) IsBeside(other Point) bool {
+	return uint32(p.Figure^other.Figure)|uint32(p.At^other.At)>>load.PageBits == 0
 }
 
 // A Figure is the tries of one way at a site, or its floods, or its series of one period. A point of the last two

@@ -14,7 +14,7 @@ import (
 )
 
 // Nearly all the bytes of a play are points, and all go to one machine. So a set of them is sorted by figure and time,
-// and travels as the number in each stripe and three columns, each in a Huffman code. That is about a byte for a point.
+// and travels as three columns, each in a Huffman code. That is about a byte for a point.
 const (
 	// gaps holds each point's distance from the one before. A zero is followed by a new figure, and the time itself.
 	gaps = iota
@@ -44,7 +44,6 @@ func encodePoints(lists [][]Point) (data []byte) {
 	if len(points) == 0 {
 		return nil
 	}
-	var counts [Stripes]int64
 	var table [256]load.Rate
 	distances := d.columns[gaps][:0]
 	places, news := d.columns[slots][:0], d.columns[amounts][:0]
@@ -62,10 +61,9 @@ func encodePoints(lists [][]Point) (data []byte) {
 			table[slot], slot = p.Amount, 0
 		}
 		places, last = append(places, slot), p
-		counts[p.stripe()]++
 	}
 	d.columns = [...][]byte{distances, places, news}
-	data = appendInts(make([]byte, 0, len(distances)+len(places)/2+len(news)), counts[:]...)
+	data = make([]byte, 0, len(distances)+len(places)/2+len(news))
 	for _, column := range d.columns {
 		data = d.appendColumn(data, column)
 	}
@@ -136,47 +134,78 @@ func addUp(points []Point) []Point {
 	return kept
 }
 
-func decodePoints(data []byte) (stripes [Stripes][]Point, _ error) {
+// A piece is room for decoded points.
+type piece [4 * load.PageSeconds]Point
+
+var pieces = sync.Pool{New: func() any { return new(piece) }}
+
+// A decoded set has a list for each figure and page, in some pieces.
+type decoded struct {
+	lists  [][]Point
+	pieces []*piece
+}
+
+func decodePoints(data []byte) (set decoded, _ error) {
 	if len(data) == 0 {
-		return stripes, nil
+		return set, nil
 	}
 	d, _ := desks.Get().(*desk)
 	defer desks.Put(d)
 	in := varint.Reader[[]byte]{Rest: data}
-	var counts [Stripes]int64
-	for i := range counts {
-		counts[i] = in.Int()
-	}
 	for i := range d.columns {
 		d.columns[i] = d.readColumn(&in, d.columns[i][:0])
 	}
-	room := make([]Point, len(d.columns[slots]))
-	for i, count := range counts {
-		size := in.UpTo(count, len(room))
-		stripes[i], room = room[:0:size], room[size:]
-	}
 	var table [256]load.Rate
 	var p Point
+	var room []Point
 	distances, news := varint.Reader[[]byte]{Rest: d.columns[gaps]}, varint.Reader[[]byte]{Rest: d.columns[amounts]}
-	for _, slot := range d.columns[slots] {
-		gap := distances.Uint()
+	for places, count := d.columns[slots], 0; len(places) > 0; {
+		last, gap := p, distances.Uint()
 		p.At += int32(gap)
 		if gap == 0 {
 			p = Point{Figure: Figure(distances.Int()), At: int32(distances.Int())}
 		}
-		p.Amount = table[slot]
-		if slot == 0 {
+		p.Amount = table[places[0]]
+		if places[0] == 0 {
 			amount := news.Int()
 			p.Amount = load.Rate(amount >> 2 << (10 * (amount & 3)))
 			table[slotOf(p.Amount)] = p.Amount
 		}
-		list := &stripes[p.stripe()]
-		*list = append(*list, p)
+		if count == len(room) || !p.IsBeside(last) {
+			room, count = room[count:], 0
+			if len(room) == 0 {
+				next, _ := pieces.Get().(*piece)
+				room, set.pieces = next[:], append(set.pieces, next)
+			}
+			set.lists = append(set.lists, nil)
+		}
+		room[count] = p
+		more := follow(room[count:], distances.Rest, places[1:], &table)
+		count, p = count+1+more, room[count+more]
+		distances.Rest, places = distances.Rest[more:], places[1+more:]
+		set.lists[len(set.lists)-1] = room[:count]
 	}
 	if !in.Done() || !distances.Done() || !news.Done() {
-		return stripes, errDamaged
+		return set, errDamaged
 	}
-	return stripes, nil
+	return set, nil
+}
+
+// follow decodes the points after the first in some room, while they are in its page, near, and have known amounts.
+// It returns their number.
+func follow(room []Point, distances, places []byte, table *[256]load.Rate) int {
+	at, figure := room[0].At, room[0].Figure
+	room, last := room[1:], at|(load.PageSeconds-1)
+	room = room[:min(len(room), len(distances), len(places))]
+	distances, places = distances[:len(room)], places[:len(room)]
+	for i := range room {
+		at += int32(distances[i])
+		if int8(distances[i]) <= 0 || places[i] == 0 || at > last {
+			return i
+		}
+		room[i] = Point{table[places[i]], at, figure}
+	}
+	return len(room)
 }
 
 // columnBlock is how many bytes of a column share a code. A block that it does not shorten stays as it is.
