@@ -72,6 +72,16 @@ func (s *Seconds) First(from, to int64) int64 {
 	return to
 }
 
+// End returns the second after the latest of those, or else from.
+func (s *Seconds) End(from, to int64) int64 {
+	for word := (to - 1) >> 6; word >= from>>6; word-- {
+		if rest := s[word] & between(word, from, to); rest != 0 {
+			return word<<6 + int64(bits.Len64(rest))
+		}
+	}
+	return from
+}
+
 // Each yields those, in order.
 func (s *Seconds) Each(from, to int64) iter.Seq[int64] {
 	return func(yield func(int64) bool) {

@@ -99,7 +99,8 @@ func (b *block) add(points []troupe.Point) []troupe.Point {
 		b.addFlood(first)
 		return points[1:]
 	}
-	tries, least, total := b.cellsOf(first.Way()), first.At, b.total
+	tries := b.cellsOf(first.Way())
+	least, total := first.At, b.total
 	for ; len(points) > 0 && points[0].IsBeside(first); points = points[1:] {
 		p := &points[0]
 		at := int64(p.At) & (load.PageSeconds - 1)

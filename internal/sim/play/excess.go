@@ -14,7 +14,7 @@ type excess struct {
 	from, to int64
 	load.Offered
 	site *load.Site
-	// If it is rough, it leaves out the tries that are too few to change the shares which its floods have by themselves.
+	// If it is rough, it leaves out tries that are too few to change the shares which its floods have by themselves.
 	rough bool
 }
 
@@ -68,7 +68,8 @@ func (b *block) yieldEven(e *excess, end int64, suspects *load.Seconds, yield fu
 
 // firstOver returns the first suspect, from one second up to an end, that has more tries than some room. Or the end.
 func (b *block) firstOver(udp, tcp load.Rate, at, end int64, suspects *load.Seconds) int64 {
-	overUDP, overTCP, overBoth := b.tries[load.OverUDP-1], b.tries[load.OverTCP-1], b.tries[load.OverBoth-1]
+	overUDP, overTCP := b.tries[load.OverUDP-1], b.tries[load.OverTCP-1]
+	overBoth := b.tries[load.OverBoth-1]
 	for ; at < end; at = at | 63 + 1 {
 		for rest := suspects[at>>6] >> (at & 63) &^ (^uint64(0) << (end - at)); rest != 0; rest &= rest - 1 {
 			second := (at + int64(bits.TrailingZeros64(rest))) & (load.PageSeconds - 1)

@@ -40,7 +40,7 @@ type Play struct {
 	Progress
 	// Rounds and Flips count the exchanges with the cast, and the actors that it has played again.
 	Rounds, Flips int
-	// From Stirred on, no query has been lost and no event counted. How late it is depends on the exchanges.
+	// From Stirred on, no query has been lost and no event counted.
 	Stirred int64
 
 	sites []*site
@@ -243,6 +243,9 @@ func (p *Play) settle(until, budget int64, build func()) {
 				p.Unpaid += b.events(part)
 			}
 		}
+		if p.Unpaid > 0 {
+			p.Stirred = span.To
+		}
 		if span.To == due {
 			p.Events, p.Unpaid = p.Events+p.Unpaid, 0
 		}
@@ -250,9 +253,6 @@ func (p *Play) settle(until, budget int64, build func()) {
 	many := p.Events-before > worthSharing
 	for _, s := range p.sites {
 		s.findFinal(span)
-		if len(s.final) > 0 || p.Events > before || p.Unpaid > 0 {
-			p.Stirred = span.To
-		}
 	}
 	parallel.ForIf(many, 1+len(p.sites), func(i int) {
 		if i == 0 {

@@ -20,9 +20,9 @@ type extract struct {
 // findFinal lists the blocks that lose any query, in some final seconds.
 func (s *site) findFinal(span keyset.Span) {
 	s.final = s.final[:0]
-	for b := range s.blocksIn(span) {
-		if b.losing != (load.Seconds{}) {
-			s.final = append(s.final, b)
+	for b, part := range s.blocksIn(span) {
+		if end := b.zero + b.losing.End(part.From-b.zero, part.To-b.zero); end > part.From {
+			s.final, s.Stirred = append(s.final, b), max(s.Stirred, end)
 		}
 	}
 }
