@@ -10,9 +10,9 @@ import (
 )
 
 // No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
-// are right all the same. But one that could break a limit alone may miss a brief fault by luck. So each of the largest
-// is replayed with other draws, and a phase is no go if more than one in a hundred breaks a limit. No record changes.
-// It meets the shares of the play, so its luck with drops is tried too.
+// are right all the same. But one that could break a limit alone may miss a brief fault by luck, or see a new key just
+// in time. So each of the largest is replayed with other draws, and a phase is no go if more than one in a hundred
+// breaks a limit. No record changes. It meets the shares of the play, so its luck with drops is tried too.
 
 const (
 	mostGamblers = 256
@@ -24,7 +24,7 @@ const (
 
 // A gamble is the errand that replays each of some resolvers.
 type gamble struct {
-	// Bets holds the phases that are a go, and that a fault or a drop may have come before.
+	// Bets holds the phases that are a go.
 	Bets   []bet
 	Stakes []stake
 	// Pooled asks only for other lots, and for every break of a limit, to be added to those of other lotteries.
@@ -38,6 +38,8 @@ type bet struct {
 	// Room is the most users whose luck cannot break a limit.
 	Room  int64
 	Tally *judge.Tally
+	// Steady is set if no fault, hasty change or drop has come by its end. Only a resolver's own life can then matter.
+	Steady bool
 }
 
 // newGamble takes some phases from the first on, with their tallies. played holds all, from the plan's first.
@@ -45,14 +47,14 @@ func (j *Job) newGamble(played []*playedPhase, first int, phases []report.Phase,
 	for k, p := range phases {
 		unsteady := j.root.IsUnsteadyBefore(j.root.Phases[first+k].To) ||
 			slices.ContainsFunc(played[:first+k+1], (*playedPhase).dropped)
-		if p.Decision != report.Go || !unsteady {
+		if p.Decision != report.Go {
 			continue
 		}
 		room := p.Limit.Margin
 		if e := p.Limit.Exposed; e != nil {
 			room = min(room, e.Allowed-e.Users)
 		}
-		g.Bets = append(g.Bets, bet{first + k, room, tallies[k]})
+		g.Bets = append(g.Bets, bet{first + k, room, tallies[k], !unsteady})
 	}
 	return g
 }

@@ -21,6 +21,8 @@ type gambler struct {
 	drawn population.Resolver
 	// replays is the most for one retiming.
 	replays int64
+	// byPupils is set while a cache is judged by what clients learn from it, and not by its own failures.
+	byPupils bool
 }
 
 // A score is how its other draws have gone in a phase.
@@ -38,12 +40,18 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	if err := t.job.drawStake(one.stake, &one.drawn); err != nil {
 		return nil, err
 	}
+	own := shardRecords{job: t.job, player: newPlayer(ctx, one.scene), drawn: one.drawn}
+	if err := own.play(); err != nil {
+		return nil, err
+	}
 	var open []score
 	for _, b := range g.atStake(one.Users) {
-		open = append(open, score{Phase: b.Phase, tally: b.Tally, allowed: allHours / 100})
+		if !b.Steady || !g.Pooled && one.isEventful(own.accounts[:len(one.drawn.Behaviours)], b.Phase) {
+			open = append(open, score{Phase: b.Phase, tally: b.Tally, allowed: allHours / 100})
+		}
 	}
 	if !g.Pooled {
-		return one.brokenTooOften(ctx, open)
+		return one.brokenEitherWay(ctx, open)
 	}
 	one.replays = otherLots
 	for k := range open {
@@ -51,6 +59,39 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	}
 	err := one.replay(ctx, retimings[0], open)
 	return slices.DeleteFunc(open, func(s score) bool { return s.Breaks == 0 }), err
+}
+
+// isEventful reports whether, by the end of a phase, its hour could matter even under a steady root: if its hold-down
+// has ended near a takeover, or if anything but a restart has befallen it or a cache above it.
+func (g *gambler) isEventful(own []resolver.Account, phase int) bool {
+	for k := range own {
+		for before := range phase {
+			if own[k].Keeps(before).Tight {
+				return true
+			}
+		}
+	}
+	end := g.job.root.Phases[phase].To
+	return g.job.anyOnTheWay(&g.drawn, func(b *population.Behaviour) bool {
+		return len(b.Outages) > 0 && b.Outages[0].From < end || len(b.Installs) > 0 && b.Installs[0].At < end ||
+			len(b.Mends) > 0 && b.Mends[0].At < end || b.AnchorRefresh.Every > 0 || b.ClockOffset != 0
+	})
+}
+
+// brokenEitherWay returns those of some phases that its own luck breaks too often, and then those that its pupils' do.
+func (g *gambler) brokenEitherWay(ctx context.Context, open []score) ([]score, error) {
+	broken, err := g.brokenTooOften(ctx, slices.Clone(open))
+	if err != nil || !g.Shared || g.drawn.Opaque {
+		return broken, err
+	}
+	root := g.job.root
+	open = slices.DeleteFunc(open, func(s score) bool { return !root.HasTakeoverBefore(root.Phases[s.Phase].To) })
+	for k := range open { // Pupils notice only some of the bad hours, so one is too many.
+		open[k].allowed = 0
+	}
+	g.byPupils = true
+	more, err := g.brokenTooOften(ctx, open)
+	return append(broken, more...), err
 }
 
 // brokenTooOften returns those of some phases in which any retiming breaks a limit more than once in a hundred.
@@ -104,18 +145,17 @@ func (g *gambler) replay(ctx context.Context, change retiming, scores []score) e
 
 // replayAlike does so for phases with one longestTTL.
 func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, open []*score) error {
-	records := shardRecords{job: g.job, player: newPlayer(ctx, g.scene), drawn: g.standIn(g.drawn, ttl)}
-	own, err := records.fortune()
+	records := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
+	own, err := g.ownFortune(&records, ttl)
 	for n := int64(1); n <= g.replays && len(open) > 0 && err == nil; n++ {
 		var other fortune
-		records.drawn = g.standIn(retry{change, n}.of(g.drawn), ttl)
-		other, err = records.fortune()
+		other, err = g.otherFortune(&records, retry{change, n}, ttl)
 		open = slices.DeleteFunc(open, func(s *score) bool {
 			frame, more := g.job.frames[s.Phase], new(judge.Tally)
 			other.addBeyond(own, more, frame, g.Users)
 			limit := frame.BrokenWith(s.tally, more)
-			if limit != nil && s.Breaks == 0 && g.Users > g.drawn.Users && err == nil {
-				more, err = g.harmBelow(ctx, g.Index, retry{change, n}, frame)
+			if limit != nil && s.Breaks == 0 && (g.byPupils || g.Users > g.drawn.Users) && err == nil {
+				more, err = g.harmBelow(ctx, retry{change, n}, frame)
 				limit, s.inquiries = frame.BrokenWith(s.tally, more), s.inquiries+1
 			}
 			if limit != nil {
@@ -125,6 +165,36 @@ func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, o
 		})
 	}
 	return err
+}
+
+func (g *gambler) ownFortune(s *shardRecords, ttl int64) (fortune, error) {
+	if g.byPupils {
+		return g.pupilsFortune(s, 0, true)
+	}
+	s.drawn = g.standIn(g.drawn, ttl)
+	return s.fortune()
+}
+
+func (g *gambler) otherFortune(s *shardRecords, t retry, ttl int64) (fortune, error) {
+	s.player.Scene = g.retimed(t)
+	if g.byPupils {
+		return g.pupilsFortune(s, t.number, false)
+	}
+	s.drawn = g.standIn(g.in(t), ttl)
+	return s.fortune()
+}
+
+// in returns the gambler as it is in a replay. No start sets the hour of a cache that does not validate, which waits
+// until it is asked. But pupils need its starts and outages, and are in doubt of that hour themselves.
+func (g *gambler) in(t retry) population.Resolver {
+	r := t.of(g.drawn)
+	for k := range r.Behaviours {
+		if b := &r.Behaviours[k]; b.Validation == population.Off && len(b.Mends) == 0 && !g.byPupils {
+			b.Born, b.Restarts = keyset.Always, population.Restarts{}
+			b.Installs, b.Outages = nil, nil
+		}
+	}
+	return r
 }
 
 // standIn returns a resolver as it is played. A cache stands for its clients, so it must notice what it hands on.

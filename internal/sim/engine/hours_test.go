@@ -106,3 +106,35 @@ limits: {users_failing: %s}`, c.zone, c.steps, c.limits)))
 		}
 	}
 }
+
+// In each of these, some hours leave the large resolver, or many small ones, without the new key when it takes over.
+func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
+	testsize.Long(t)
+	const (
+		fault  = ", faults: [{from: 1d12h, for: 9d, kind: bad-signatures}]"
+		static = "{name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]"
+		away   = "offline: [{at: 1d12h, for: 45d}]"
+	)
+	for name, c := range map[string]struct{ zone, switched, groups string }{
+		"off soon after the publication": {"", "60d", "{name: box, count: 1, software: knot, " + away + "}"},
+		"an install after the switch": {"", "60d",
+			"{name: box, count: 1, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}]}"},
+		"behind a cache, before a fault": {fault, "39d", static + "}, {name: box, count: 1, upstream: isp}"},
+		"many behind a cache that goes off": {"", "60d",
+			static + ", " + away + "}, {name: box, count: 400, upstream: isp}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := rollover(c.zone, ", {id: switch, at: "+c.switched+", sign: [B]}",
+				", except: [bad-signatures, offline, upstream-down, upstream-failing]")
+			people := must.Have(population.Parse("people.yaml", []byte("groups: ["+c.groups+"]")))
+			seen := map[report.Decision]int{}
+			for seed := range uint64(12) {
+				seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+			}
+			if seen[report.Go] > 0 || seen[report.NoGo] == 0 || seen[report.Undecided] == 0 {
+				t.Errorf("the seeds give %v", seen)
+			}
+		})
+	}
+}

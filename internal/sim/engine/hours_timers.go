@@ -6,7 +6,6 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
 
@@ -14,8 +13,9 @@ import (
 // other draws.
 
 var (
-	purposeHours = draw.NewPurpose("other hours")
-	purposeHaste = draw.NewPurpose("haste")
+	purposeHours  = draw.NewPurpose("other hours")
+	purposePupils = draw.NewPurpose("pupils")
+	purposeHaste  = draw.NewPurpose("haste")
 )
 
 // A retiming frees a behaviour's timers from its dates.
@@ -68,22 +68,11 @@ type retry struct {
 	number int64
 }
 
-// of returns a resolver as it is in that replay. No start sets the hour of a cache that does not validate, which waits
-// until it is asked.
+// of returns a resolver as it is in that replay.
 func (t retry) of(r population.Resolver) population.Resolver {
 	r.Key, r.Behaviours = draw.Key(r.Key.For(purposeHours).At(t.number)), slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
-		b := altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
-		if b.Validation == population.Off && len(b.Mends) == 0 {
-			b.Born, b.Restarts = keyset.Always, population.Restarts{}
-			b.Installs, b.Outages = nil, nil
-		}
-		for i := range b.Mends { // A life keeps its place in one set of schedules.
-			then := &b.Mends[i].Then
-			then.Installs, then.Outages = b.Installs, b.Outages
-			then.Restarts = b.Restarts
-		}
-		r.Behaviours[k] = *b
+		r.Behaviours[k] = *altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
 	}
 	return r
 }

@@ -346,3 +346,30 @@ func TestAHoldDownThatBeginsLateNeedsItsLeewayToo(t *testing.T) {
 		t.Error("no hour fails anybody")
 	}
 }
+
+func TestASightingJustBeforeABreakIsNoSureOne(t *testing.T) {
+	const box = "\n- {name: %s, count: 1, settings_before: [{%s, edns: 4000}]%s}"
+	for _, c := range []struct {
+		zone, life string
+		mayFail    bool
+	}{
+		{"", ", offline: [{at: 1d6h, for: 30d}]", true},
+		{"", ", offline: [{at: 31d6h, for: 21d}]", true},
+		{", faults: [{from: 1d6h, for: 25d, kind: bad-signatures}]", "", true},
+		{"", ", offline: [{at: 1d6h, for: 9d}]", false},
+		{"", ", offline: [{at: 9d, for: 30d}]", false},
+		{"", ", offline: [{at: 40d, for: 12d}]", false},
+		{"", ", offline: [{at: 1d6h, for: 30d}], observed_at: 40d, learned: [A, B]", false},
+	} {
+		p := rollover(c.zone, ", {id: switch, at: 50d, sign: [B]}, {id: look, at: 60d}", "")
+		groups := "groups:" + fmt.Sprintf(box, "gap", "at: -71h, changed_by: 2h", c.life)
+		for hour := 1; hour < 24; hour += 3 {
+			groups += fmt.Sprintf(box, fmt.Sprint("at", hour), fmt.Sprintf("at: %dh, changed_by: %[1]dh1s", hour), c.life)
+		}
+		look := run(t, newJob(t, p, must.Have(population.Parse("people.yaml", []byte(groups))), 1))[3]
+		gap := look.Groups[slices.IndexFunc(look.Groups, func(g report.Group) bool { return g.Name == "gap" })]
+		if (look.Fails > 0) != c.mayFail || (gap.Validates == 0) != c.mayFail {
+			t.Errorf("%+v: %d fail, and the gap has %+v", c, look.Fails, gap)
+		}
+	}
+}

@@ -31,6 +31,11 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 	return moment < met
 }
 
+// HasTakeoverBefore reports whether, before a moment, keys that had to be learned have taken over from a signer.
+func (w *World) HasTakeoverBefore(moment int64) bool {
+	return slices.ContainsFunc(w.hazards, func(h hazard) bool { return h.leeway != 0 && h.To < moment })
+}
+
 // takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.
 func (w *World) takesOverSoon(set int) bool {
 	last, next := &w.Sets[set-1], &w.Sets[set]

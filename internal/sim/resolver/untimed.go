@@ -331,6 +331,7 @@ func (f fetcher) firstRestart() int64 {
 
 // A way is the worst of all the fetchers between a resolver and the root, at any time.
 type way struct {
+	fetchers []fetcher
 	// narrowest is the largest reply that surely needs neither TCP nor fragments, and fragile is set if one may fail.
 	narrowest int
 	fragile   bool
@@ -339,7 +340,7 @@ type way struct {
 }
 
 func (w *World) wayThrough(chain []fetcher) way {
-	way := way{narrowest: keyset.MaxReplyBytes}
+	way := way{fetchers: chain, narrowest: keyset.MaxReplyBytes}
 	for i := range w.Sites {
 		way.narrowest = min(way.narrowest, w.Sites[i].MaxReply)
 	}
@@ -398,7 +399,9 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 			if !h.bearsOn(f) || f.cache && !way.checked {
 				continue
 			}
-			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before, h.leeway != 0}
+			var room [8]keyset.Span
+			tight := h.leeway != 0 && !h.mayBeBroken(f, untimed.From, w.appendBreaks(room[:0], h, from[0], plain, way))
+			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before, tight}
 			if h.setsBack != 0 { // Without the signer it can verify no set, so the hold-down never ends.
 				doubt.Span = keyset.Span{From: h.takeover, To: keyset.Never}
 			}
