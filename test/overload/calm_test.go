@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -123,5 +124,20 @@ func TestAPlayIsTakenOverInAnyCalm(t *testing.T) {
 		if casts := again.casts[load.Lottery{}]; len(casts) > 0 && casts[len(casts)-1][1] > 48 {
 			t.Errorf("from checkpoint %d, the days %v were played", i, casts)
 		}
+	}
+}
+
+// No resolver does anything new on the 60th day.
+func TestNoCalmHidesAStormThatASmallNewSiteBrings(t *testing.T) {
+	testsize.Long(t)
+	const arrival = "}, {name: b, from: 60d, share: 90%, udp_per_second: 1, changes: [{at: 60d20m, share: 0%}]}"
+	c := twoStorms(17000) // It has a sampled census.
+	c.Plan = strings.Replace(c.Plan, "tcp_per_second: 2}", "tcp_per_second: 2"+arrival, 1)
+	c.Plan = strings.Replace(c.Plan, "{id: calm", "{id: change, at: 50d}, {id: calm", 1)
+	job := jobOf(t, c, 1)
+	usual, whole := rehearse(t, job), playAll(t, job)
+	compareShares(t, whole.shares(), usual.shares())
+	if got, want := usual.phases[2], whole.phases[2]; got.Digest != want.Digest || want.Fails == 0 {
+		t.Errorf("%d fail, and %d when all is played", got.Fails, want.Fails)
 	}
 }
