@@ -10,7 +10,7 @@ import (
 )
 
 // collect adds up the troupes' answers.
-func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
+func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) (troupe.Findings, int) {
 	const worthSharing = 1 << 13
 	found, points := cue.NoFindings(), 0
 	p.unknown, p.ration = 0, troupe.MostRation
@@ -31,7 +31,7 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 	for _, a := range answers {
 		a.Release()
 	}
-	return found
+	return found, points
 }
 
 // A tray holds the tries that the beats of one stripe add to the blocks of each.

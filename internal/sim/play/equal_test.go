@@ -83,9 +83,17 @@ func hold(t *testing.T, config troupe.Config, seed uint64) *play.Play {
 func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bool) *play.Play {
 	t.Helper()
 	root, random := config.Root, rand.New(rand.NewPCG(seed, 0))
+	cues := seed
+	slack := func() int {
+		cues++
+		if cues/32%4 == 3 { // The troupes are then many, and far away.
+			return 1 << 16
+		}
+		return 1 << (seed % 7)
+	}
 	stage := play.Stage{
 		Schedule: config.Schedule, Resolvers: config.Roster.Len(), Cast: company(config, random),
-		Slack: func() int { return 1 << (seed % 7) }, Room: config.Room, WithoutFigures: withoutFigures,
+		Slack: slack, Room: config.Room, WithoutFigures: withoutFigures,
 	}
 	p := play.New(stage, config.Lottery, root.Origin)
 	for rounds := 0; p.Reached < root.End; rounds++ {

@@ -26,6 +26,9 @@ type pace struct {
 
 const widest, mostEffort = 1 << 19, 16
 
+// workOfPoint is what one costs on its way from far troupes into the blocks.
+const workOfPoint = 8
+
 func newPace(resolvers int) pace {
 	const firstWidth = 1 << 12
 	return pace{resolvers: resolvers + 1024, width: firstWidth, stride: firstWidth, perFlip: 32, effort: mostEffort}
@@ -37,7 +40,7 @@ func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
 // lead returns how far the logs must reach, so that the next window can be whole.
 func (p *pace) lead() int64 {
 	if p.loose {
-		return 2 * p.width
+		return p.width + max(min(p.width, widest/2), p.width/2)
 	}
 	return p.width + min(p.width, 3*p.stride)
 }
@@ -50,8 +53,8 @@ func (p *pace) allowance(slack int) int {
 	return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1
 }
 
-func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
-	p.adaptWidth(cue, found)
+func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings, points int) {
+	p.adaptWidth(cue, found, points)
 	if found.Flips > 0 {
 		p.perFlip = max((3*p.perFlip+found.Again/found.Flips)/4, 1)
 	}
@@ -68,11 +71,15 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 	p.recent = troupe.Findings{}
 }
 
-func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
+func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings, points int) {
 	// What a round logs should stay in the processors' caches, and its flips should settle in a few rounds.
-	const usualEach, roundsToSettle, narrower = 2, 8, 8
+	const usualEach, roundsToSettle, narrower, inCalm = 2, 8, 8, 4
 	entries := (found.Logged + found.Watched + found.Counted/2) / usualEach
 	work := max(found.Flips, entries*cue.Allowance/max(p.resolvers, cue.Allowance))
+	far, most := p.idle > 0, int64(widest)
+	if far && found.Flips+points == 0 { // A wider window is dear only where each flip has it all told again.
+		most, work = inCalm*widest, work/inCalm
+	}
 	if found.First+1 < cue.Window || cue.Window-cue.Frontier > p.stride {
 		p.stride = (3*p.stride + found.First + 1 - cue.Frontier + 3) / 4
 	}
@@ -82,15 +89,17 @@ func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:
+	case far && (found.Again+workOfPoint*points)/(found.Flips+1)*found.InVain > p.fixed:
+		p.width = max(p.width/4, 1)
 	case work > 2*cue.Allowance:
 		p.width = max(p.width/2, 1)
 	case 4*(cue.Window-cue.Frontier) < p.width:
 	case 8*work < cue.Allowance:
-		p.width = min(4*p.width, widest)
+		p.width *= 4
 	case 2*work < cue.Allowance:
-		p.width = min(2*p.width, widest)
+		p.width *= 2
 	}
-	p.loose = found.Again < p.idle
+	p.width, p.loose = min(p.width, most), found.Again < p.idle
 	const scansInWork, strides = 12, 4
 	if found.Scanned > scansInWork*(found.Work+p.fixed) && found.First+1 < cue.Window {
 		p.width = min(p.width, max(strides*p.stride, p.width*3/4))

@@ -141,8 +141,8 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	if err != nil {
 		return err
 	}
-	found := p.collect(cue, answers)
-	p.pace.adapt(cue, &found)
+	found, points := p.collect(cue, answers)
+	p.pace.adapt(cue, &found, points)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips
 	return nil
