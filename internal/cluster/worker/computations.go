@@ -47,6 +47,7 @@ type job struct {
 	// contested is set once another operator has had a job at work beside this one.
 	contested atomic.Bool
 	expiry    *time.Timer
+	way       rightOfWay
 	*appetite
 	// prepared finds what a range is still using after the caches have been emptied, which must not be built twice.
 	prepared atomic.Pointer[weak.Pointer[engine.Job]]

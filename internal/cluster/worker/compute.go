@@ -135,7 +135,7 @@ func (w *Worker) round(ctx context.Context, job *engine.Job, t *try) error {
 }
 
 func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards dispatch.Range) ([]byte, error) {
-	options := engine.Options{Threads: t.threads}
+	options := engine.Options{Threads: t.job.way.leftOf(t.threads)}
 	options.Begin = func(position int) bool {
 		granted := t.progress.Begin(position)
 		if granted && position > shards.From {
@@ -154,8 +154,10 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		return nil, err
 	}
 	computed := time.Now()
-	pace := link.Pace{Instance: w.node.Instance, Shards: result.Positions(), Took: computed.Sub(began)}
-	t.first.Paces = append(t.first.Paces, pace)
+	if t.job.way.crews.Load() == 0 {
+		pace := link.Pace{Instance: w.node.Instance, Shards: result.Positions(), Took: computed.Sub(began)}
+		t.first.Paces = append(t.first.Paces, pace)
+	}
 	encoded, err := result.MarshalBinary()
 	w.log.Debug("computed a range", "task", t.Task.String(), "shards", result.Positions(),
 		"took", time.Since(began), "encoding", time.Since(computed), "bytes", len(encoded))

@@ -48,6 +48,9 @@ type play struct {
 	told     atomic.Pointer[telling]
 	// seated maps the ID of each of its seats to the worker's instance.
 	seated sync.Map
+	// leaveWay is set from the end of an exchange with other workers until the conductor next waits.
+	leaveWay func()
+	joined   sync.Once
 	// over closes once the last telling is the result, or failure is set.
 	over    chan struct{}
 	failure error
@@ -203,10 +206,11 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer p.giveWay()
 	go p.renewSeats(ctx)
 	conductor := engine.Conductor{
 		Round: p.round, Threads: p.node.Threads,
-		Cast: func(casting engine.Casting) engine.Company { return p.cast(job, casting) },
+		Cast: func(casting engine.Casting) engine.Company { return p.cast(ctx, job, casting) },
 	}
 	asked, due := time.Now(), time.Now().Add(tellEvery)
 	conductor.Due = func() bool {
@@ -227,11 +231,23 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 	return err
 }
 
-func (p *play) cast(job *engine.Job, casting engine.Casting) engine.Company {
+func (p *play) giveWay() {
+	if p.leaveWay != nil {
+		p.leaveWay()
+		p.leaveWay = nil
+	}
+}
+
+func (p *play) cast(life context.Context, job *engine.Job, casting engine.Casting) engine.Company {
 	all := link.Seat{Shards: dispatch.Range{To: job.Shards()}, Casting: casting, Began: p.began}
 	log := p.log.With("run", p.Claim.Run, "lottery", casting.Lottery.Number)
 	company := p.crew.NewCompany(all, job.Roster().Len(), p, log)
 	cast := func(ctx context.Context, cue *troupe.Cue) (answers []*troupe.Answer, err error) {
+		p.giveWay()
+		if !p.crew.Alone() {
+			p.joined.Do(func() { p.job.way.join(life) })
+			defer func() { p.leaveWay = p.job.way.take() }()
+		}
 		if !company.IsFar() { // The guard judges this process by its own troupe.
 			return company.Cast(ctx, cue)
 		}
@@ -255,6 +271,7 @@ func (p *play) cast(job *engine.Job, casting engine.Casting) engine.Company {
 
 // round has the whole cluster compute a task, unless the play has always had this worker alone.
 func (p *play) round(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	p.giveWay()
 	if p.crew.Alone() {
 		return p.roundHere(ctx, *p.order.Load(), task)
 	}
@@ -279,6 +296,9 @@ func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*trou
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { p.dismiss(place.ID) })()
+	if !cue.Afresh && !p.crew.Alone() {
+		defer p.job.way.take()()
+	}
 	return p.follow(s, order, cue)
 }
 
@@ -293,6 +313,7 @@ func (p *play) Far(ctx context.Context, instance string, cue *link.Cue) (*troupe
 	if err != nil {
 		return nil, err
 	}
+	defer p.job.way.take()()
 	answer := new(troupe.Answer)
 	return answer, parallel.Catch(func() error { return answer.UnmarshalBinary(told.Told) })
 }

@@ -49,8 +49,9 @@ func shareTime(all []*computation) *dispatch.Priority {
 	return new(running[0].priority)
 }
 
-// yield waits while the job is paused.
+// yield waits while the job is paused, or its exchanges go first.
 func (j *job) yield(ctx context.Context) {
+	j.way.give()
 	if j.contested.Load() {
 		runtime.Gosched() // Or a colleague's small run would wait out whole time slices at each of its hops.
 	}

@@ -117,6 +117,11 @@ func (w *Worker) answerCue(ctx context.Context, order link.Order) (*link.Answer,
 	if order.Cue.Number > s.number+1 && !cue.Afresh {
 		return nil, link.ErrGone // The troupe was lost, and a late copy of an earlier cue has cast it again.
 	}
+	if s.number == 0 {
+		s.job.way.join(s.life)
+	} else {
+		defer s.job.way.take()()
+	}
 	if order.Cue.Number > s.number {
 		var answer *troupe.Answer
 		s.number, s.told = order.Cue.Number, nil

@@ -18,6 +18,7 @@ type thread struct {
 	shardRecords
 	task   *Task
 	keep   func(key Key, shard int, block []byte)
+	yield  func()
 	result Result
 	// taker is nil, unless the task is a census.
 	taker *census.Taker
@@ -31,7 +32,7 @@ func newPlayer(ctx context.Context, scene *fastforward.Scene) fastforward.Player
 }
 
 func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scene, options Options) *thread {
-	t := &thread{shardRecords: shardRecords{job: j}, task: task, keep: options.Keep}
+	t := &thread{shardRecords: shardRecords{job: j}, task: task, keep: options.Keep, yield: options.Yield}
 	t.player = newPlayer(ctx, scene)
 	t.player.Interrupted = func() error { return options.pause(ctx) }
 	t.result = Result{hashes: map[int][][32]byte{}, sheets: map[int][]byte{}}
@@ -85,6 +86,10 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 	parts := make([]*judge.GroupTally, len(t.result.tallies))
 	freshens := t.job.frames[len(t.task.shares)-1].Freshens()
 	return func(i int) {
+		const betweenYields = 32
+		if i%betweenYields == 0 && t.yield != nil {
+			t.yield()
+		}
 		if freshens != nil && t.isFreshened(freshens) {
 			t.result.tallies[len(parts)-1].AddFresh()
 		}
