@@ -216,6 +216,16 @@ var bugs = []bug{
 		caughtAs: lostOrForked,
 	},
 	{
+		name: "keep leading and counting across a follower's restart", file: "journal/replica/startup.go",
+		from: "c.forgetProgress(p)", to: "",
+		caughtAs: lostOrForked,
+	},
+	{
+		name: "keep leading when most voters have restarted", file: "journal/replica/startup.go",
+		from: "o != p && o.counts()", to: "true",
+		script: "OutlastMostOfItsVoters", caughtAs: "without a word",
+	},
+	{
 		name: "elect a rolled-back leader in its old term", file: "journal/replica/startup.go",
 		from: "if !senderRecovering || m", to: "if true || m",
 		script: "CannotWinItsTermAgain", caughtAs: "violation: first",

@@ -104,6 +104,8 @@ type peer struct {
 	id   uint64
 	name string
 	boot uint64 // 0 until it is heard from
+	// outlasted holds the earlier boots whose end this replica has led through, since it last stepped down for one.
+	outlasted []uint64
 
 	format, heard int     // as of its last message, and the tick of that
 	recovering    bool    // likewise
@@ -405,6 +407,7 @@ func (c *Core) handle(ready raft.Ready) {
 			c.lineUp(m, ready.MustSync)
 		case raft.LocalApplyThread:
 			c.applyAll(m)
+		case standIn:
 		default:
 			c.sendRaft(m)
 		}

@@ -137,8 +137,7 @@ func (c *Core) majority(test func(*peer) bool) bool {
 
 // awaits reports whether a commit may depend on a peer.
 func (c *Core) awaits(p *peer) bool {
-	caughtUp := func(p *peer) bool { return p.boot != 0 && !p.recovering }
-	return slices.Contains(c.electorate(), p) && (caughtUp(p) || !c.caughtUp || !c.majority(caughtUp))
+	return slices.Contains(c.electorate(), p) && (p.counts() || !c.caughtUp || !c.majority((*peer).counts))
 }
 
 // noteHeadway follows a sign that a peer holds more than it did.
@@ -151,7 +150,7 @@ func (c *Core) noteHeadway(p *peer) {
 // able applies point 18 on a leader.
 func (c *Core) able(p *peer) bool {
 	saves := c.ticks-p.standing.since < saveTicks+2*(c.tripTicks()+p.writeTicks)
-	return p.boot != 0 && !p.recovering && !p.full && c.answers(p) && saves
+	return p.counts() && !p.full && c.answers(p) && saves
 }
 
 func (c *Core) answers(p *peer) bool { return c.ticks-p.standing.answered < liveTicks+2*c.tripTicks() }

@@ -14,7 +14,8 @@ import (
 // or all replicas.
 //
 //  1. Each start draws a boot ID and is recovering. A message for another boot only gets a hello back.
-//  2. A leader or candidate that sees a peer's boot ID change forgets what it has counted.
+//  2. A leader or candidate that sees a peer's boot ID change forgets what it has counted of that peer. It steps down,
+//     unless it leads a majority of caught-up replicas without the peer.
 //  3. A vote from or to a recovering replica counts only once every replica has granted it.
 //  4. Such an acknowledgement counts only for entries that are committed or that everybody holds,
 //     and such a heartbeat reply confirms no read.
@@ -65,11 +66,17 @@ func (c *Core) admit(p *peer, m Message) bool {
 func (c *Core) peerBooted(p *peer, boot uint64) {
 	// Replies that are still queued were meant for the peer's last boot, and must be addressed to it.
 	c.stopOn(c.Flush())
-	restarted := p.boot != 0
+	before, restarted := p.boot, p.boot != 0
 	p.boot, p.admitted = boot, admitted{}
 	p.polled = polled{}
 	p.standing.held = 0
 	state := c.raft.BasicStatus()
+	if restarted && state.Lead == c.id && c.canOutlast(p) {
+		p.outlasted = append(p.outlasted, before)
+		c.forgetProgress(p)
+		return
+	}
+	p.outlasted = nil
 	if restarted && state.RaftState != raft.StateFollower && slices.Contains(c.peers, p) {
 		c.restartRaft()
 	}
@@ -80,6 +87,36 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 		c.forgetLeader()
 		c.timer.hurry(c.cfg.Random)
 	}
+}
+
+// canOutlast reports whether a leader may stay although p's boot has changed. No boot may come back within a term, as
+// by a late message or a twin, since the leader has forgotten which of its proposals it has appended.
+func (c *Core) canOutlast(p *peer) bool {
+	return c.caughtUp && !slices.Contains(p.outlasted, p.boot) && slices.Contains(c.peers, p) &&
+		c.majority(func(o *peer) bool { return o != p && o.counts() })
+}
+
+// counts reports whether a peer was caught up when it was last heard.
+func (p *peer) counts() bool { return p.boot != 0 && !p.recovering }
+
+// standIn is Raft's name for no replica.
+const standIn = 1 << 61
+
+// forgetProgress has a leader forget what one peer holds. Raft does that only for a member that leaves and joins.
+// A voter that holds nothing stands in meanwhile, so that no quorum is smaller at any moment.
+func (c *Core) forgetProgress(p *peer) {
+	p.withheld, p.snapshotDue = withheld{term: p.withheld.term}, 0
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+	}
+	join := raftpb.ConfChangeAddLearnerNode
+	if c.store.roster.Seat(p.name).Part == Voter {
+		join = raftpb.ConfChangeAddNode
+	}
+	change(join, standIn)
+	change(raftpb.ConfChangeRemoveNode, p.id)
+	change(join, p.id)
+	change(raftpb.ConfChangeRemoveNode, standIn)
 }
 
 // screen passes a vote request or a reply on to Raft, as far as points 3 to 5 and 10 allow.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -124,5 +125,49 @@ func TestWhatTheRuleCosts(t *testing.T) {
 		}
 		s.run(test.members)
 		s.save("B", "step", test.members)
+	}
+}
+
+func TestAFollowersRestartCostsNoElection(t *testing.T) {
+	for _, members := range []string{"ABC", "ABCDE"} {
+		s := newScript(t, members)
+		old, term := s.actors["B"].disk.Clone(), s.actors["A"].Status().Term
+		var steps []string
+		for _, d := range []*disk.Memory{s.actors["B"].disk, old, disk.NewMemory()} {
+			for range 50 { // That is more than the leader keeps of its log.
+				steps = append(steps, fmt.Sprint(len(steps)))
+				s.save("A", steps[len(steps)-1], members)
+			}
+			s.boot("B", d)
+			s.heal(steps...)
+		}
+		if now := s.actors["A"].Status(); now.Term != term {
+			t.Errorf("among %s, term %d has become %+v", members, term, now)
+		}
+	}
+}
+
+// B acknowledges a step and then forgets it. With C's word, that would make three of five.
+func TestALeaderThatStaysForgetsWhatTheRestartedPeerHeld(t *testing.T) {
+	s := newScript(t, "ABCDE")
+	step := s.propose("A", "step", "AB")
+	s.boot("B", disk.NewMemory())
+	s.pass(1, "B", "AB")
+	s.pass(5, "A", "AC")
+	if step.ok {
+		t.Error("violation: the step counts as saved, though only A and C hold it")
+	}
+	s.heal("step")
+}
+
+func TestALeaderDoesNotOutlastMostOfItsVoters(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.mustElect("B", "BC")
+	s.save("B", "step", "BC")
+	s.boot("B", disk.NewMemory())
+	s.boot("C", disk.NewMemory())
+	s.run("ABC")
+	if a := s.propose("A", "fork", "ABC"); a.ok || !s.actors["A"].Status().MajorityLost {
+		t.Errorf("violation: A goes on without a word of the step: %+v", s.actors["A"].Status())
 	}
 }

@@ -161,7 +161,7 @@ inline stepDown(who) {
 	skip
 }
 
-/* Point 2. The code also steps down, unless it had never heard from that peer. This covers both cases. */
+/* Point 2. The code may also step down, which only forbids steps. */
 inline learn(who, other, itsBoot) {
 	if
 	:: r[who].knows[other] != itsBoot && !NO_FORGETTING ->
