@@ -31,8 +31,16 @@ const (
 
 // Checkpoint puts all that has changed into the records, and lets go of the runs that were in use.
 func (l *Ledger) Checkpoint() {
+	l.putChanges()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.dirty, l.active = map[string]bool{}, map[string]*runRecord{}
+}
+
+// putChanges lets readers go on, who find a run that is in use without the records.
+func (l *Ledger) putChanges() {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
 	l.records.Put(formatKey, []byte(strconv.Itoa(l.format)))
 	if l.format >= formatDatedReceipts {
 		l.records.Put(versionKey, mustEncode(l.version))
@@ -41,7 +49,6 @@ func (l *Ledger) Checkpoint() {
 	for key := range l.dirty {
 		l.records.Put(key, l.record(key))
 	}
-	l.dirty, l.active = map[string]bool{}, map[string]*runRecord{}
 }
 
 // record returns nil for what has been deleted.

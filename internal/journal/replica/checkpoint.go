@@ -92,8 +92,28 @@ func (c *Core) checkpointIfDue() {
 	}
 }
 
+// checkpoint has the machine encode its changes aside. Meanwhile nothing is applied, and the disk counts as busy.
 func (c *Core) checkpoint() {
-	change, err := c.store.checkpointing(c.cfg.Machine, point{c.applied, c.appliedTerm})
+	s := &c.saving
+	s.busy, s.began = true, c.ticks
+	s.encoding = true
+	c.aside(func() func() {
+		c.cfg.Machine.Checkpoint()
+		return func() {
+			s.busy, s.encoding = false, false
+			c.writeCheckpoint()
+			for len(s.unapplied) > 0 && c.failure == nil {
+				m := s.unapplied[0]
+				s.unapplied = s.unapplied[1:]
+				c.applyAll(m)
+			}
+			c.recount()
+		}
+	})
+}
+
+func (c *Core) writeCheckpoint() {
+	change, err := c.store.checkpointing(point{c.applied, c.appliedTerm})
 	c.stopOn(err)
 	if err != nil {
 		return
@@ -379,8 +399,8 @@ func (s *store) placed(page *Page) (batch []disk.Record) {
 	return batch
 }
 
-// installation makes a finished download this replica's state.
-func (c *Core) installation(hard *raftpb.HardState, d *download) update {
+// installation makes a finished download this replica's state. restore runs aside, between the write and done.
+func (c *Core) installation(hard *raftpb.HardState, d *download) (_ update, restore func() error) {
 	at := point{offered(d.offer), d.offer.GetSnapshot().GetMetadata().GetTerm()}
 	c.reached.Store(at.Index)
 	atOnce := d.dropped
@@ -388,18 +408,28 @@ func (c *Core) installation(hard *raftpb.HardState, d *download) update {
 		atOnce = nil // Only the new state can tell whether the source has lost one of them.
 	}
 	change := c.store.installing(hard, at, atOnce)
+	state := disk.NewSection(c.cfg.Disk, placeOfState(c.store.otherFormat()))
+	var unneeded []disk.Record
+	restore = func() (err error) {
+		c.store.blobs.replaced()
+		if err := c.cfg.Machine.Restore(state); err != nil {
+			return err
+		}
+		unneeded, err = c.unneeded(d.dropped)
+		return err
+	}
 	return update{change.batch, func() error {
-		c.download = nil
+		c.download, c.store.state = nil, state
 		c.applied, c.appliedTerm = at.Index, at.Term
 		if err := change.done(); err != nil {
 			return err
 		}
 		c.seatPeers()
 		c.doubtBlobs()
-		if err := c.store.restore(c.cfg.Machine); err != nil {
-			return err
+		for _, r := range unneeded {
+			c.store.blobs.drop(hashIn(r.Key))
 		}
-		c.tidy(c.dropUnneeded(d.dropped), true)
+		c.tidy(unneeded, true)
 		c.cfg.Log.Info("installed a checkpoint", "from", d.source.name, "applied", at.Index)
 		c.failProposals(func(p *proposal) error {
 			if p.sent.term == 0 {
@@ -409,5 +439,5 @@ func (c *Core) installation(hard *raftpb.HardState, d *download) update {
 			return fault.Unavailablef("journal replica %s fell behind the others", c.cfg.Identity.Name)
 		})
 		return nil
-	}}
+	}}, restore
 }

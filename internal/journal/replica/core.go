@@ -179,7 +179,7 @@ const inflightPages = 4
 // restartRaft forgets everything that Raft has not yet asked to have saved, as a crash would. It leaves a follower.
 func (c *Core) restartRaft() {
 	s := &c.saving
-	s.restarting = s.pending()
+	s.restarting, s.unapplied = s.pending(), nil
 	if !s.restarting {
 		c.store.noteAnew(c.applied)
 	}
@@ -255,8 +255,10 @@ func (c *Core) Tick() {
 	c.oustOlderLeader()
 	c.promoteLearner()
 	c.tickTransfers()
-	c.tickMending()
-	c.answerStockQueries()
+	if !c.saving.installing() { // The state and the blobs may be ahead of the applied index.
+		c.tickMending()
+		c.answerStockQueries()
+	}
 	c.expireRequests()
 }
 
@@ -446,6 +448,10 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 
 // applyAll takes a MsgStorageApply. Raft hands out only saved entries, which is point 20.
 func (c *Core) applyAll(m *raftpb.Message) {
+	if c.saving.encoding {
+		c.saving.unapplied = append(c.saving.unapplied, m)
+		return
+	}
 	for _, e := range m.GetEntries() {
 		c.store.noteCommit(e.GetIndex())
 		c.apply(e)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // A timedScript has each write of some replicas, and each message, take a number of ticks.
@@ -172,5 +173,61 @@ func TestAPollOfADeposedLeaderConfirmsNoRead(t *testing.T) {
 		if s.read("B", among).ok {
 			t.Errorf("violation: among %s, B answered without the step", among)
 		}
+	}
+}
+
+// A slowMachine complains if its slow methods run anywhere but aside, once its replica has started.
+type slowMachine struct {
+	replica.StateMachine
+	t              *testing.T
+	started, aside bool
+}
+
+func (m *slowMachine) Checkpoint() {
+	if !m.aside {
+		m.t.Error("a checkpoint is encoded on the loop")
+	}
+	m.StateMachine.Checkpoint()
+}
+
+func (m *slowMachine) Restore(records *disk.Section) error {
+	if m.started && !m.aside {
+		m.t.Error("a checkpoint is restored on the loop")
+	}
+	m.started = true
+	return m.StateMachine.Restore(records)
+}
+
+func TestALeaderOutlastsSlowCheckpoints(t *testing.T) {
+	s := newTimedScript(t, "ABC")
+	timed := s.adjust
+	s.adjust = func(cfg *replica.CoreConfig) {
+		timed(cfg)
+		machine, aside := &slowMachine{StateMachine: cfg.Machine, t: t}, cfg.Aside
+		cfg.Machine = machine
+		cfg.Aside = func(work func() func()) {
+			aside(func() func() {
+				machine.aside = true
+				defer func() { machine.aside = false }()
+				return work()
+			})
+		}
+	}
+	s.restart("A")
+	s.run("ABC")
+	s.mustElect("A", "ABC")
+	s.takes["A"], s.down["C"] = 40, true
+	term := s.actors["A"].Status().Term
+	for range 60 {
+		s.write("A")
+	}
+	s.down["C"] = false
+	s.boot("C", disk.NewMemory())
+	s.write("B")
+	for range 400 {
+		s.tick()
+	}
+	if c := s.actors["C"]; c.machine.restores() < 2 || len(c.machine.read()) != 61 || c.Status().Term != term {
+		t.Errorf("C has %d commands after %d restores: %+v", len(c.machine.read()), c.machine.restores(), c.Status())
 	}
 }

@@ -139,22 +139,18 @@ func (c *Core) settleLacked(at uint64) {
 	}
 }
 
-// dropUnneeded drops the blobs that a checkpoint came without, but not what may be the last copy of a needed one.
-// It returns their deletions. Those that it leaves, as after a crash, are in doubt.
-func (c *Core) dropUnneeded(deletions []disk.Record) []disk.Record {
+// unneeded picks the deletions of the blobs that a checkpoint came without, but not of what may be the last copy of a
+// needed one. Those that it leaves, as after a crash, are in doubt. It may run aside.
+func (c *Core) unneeded(deletions []disk.Record) ([]disk.Record, error) {
 	if len(deletions) == 0 || !c.mends() {
-		return nil
+		return nil, nil
 	}
 	needed, missing, err := c.store.blobs.survey(c.cfg.Needs)
-	if err != nil || len(missing) > 0 {
-		c.stopOnDamage(err)
-		return nil
+	if errors.Is(err, disk.ErrDamaged) {
+		return nil, err
 	}
-	deletions = slices.DeleteFunc(slices.Clone(deletions), func(r disk.Record) bool { return needed[hashIn(r.Key)] })
-	for _, r := range deletions {
-		c.store.blobs.drop(hashIn(r.Key))
-	}
-	return deletions
+	keep := func(r disk.Record) bool { return err != nil || len(missing) > 0 || needed[hashIn(r.Key)] }
+	return slices.DeleteFunc(slices.Clone(deletions), keep), nil
 }
 
 func sortedHashes[V any](set map[[32]byte]V) [][32]byte {

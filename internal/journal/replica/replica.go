@@ -54,8 +54,8 @@ func Lost() *fault.Error {
 		"or `rollcall restore` a backup into a new folder or cluster; to begin afresh, use a new one too")
 }
 
-// StateMachine is what the log replicates. Its methods are called from one goroutine,
-// and it must synchronise any readers of its own.
+// StateMachine is what the log replicates. These methods are called one at a time, and Checkpoint and Restore may take
+// long. It must synchronise any readers of its own, and the methods of the other interfaces.
 type StateMachine interface {
 	// Apply carries out a committed command, identically on every replica.
 	// The result goes to whoever proposed the command.

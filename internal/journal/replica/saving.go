@@ -18,7 +18,7 @@ import (
 //  19. A vote, a request for votes and an acknowledgement leave only once all that came before them is saved. The
 //      replica's own vote and acknowledgement count only then too.
 //  20. Only saved entries are applied, so no replica is caught up before its marker is on its own disk.
-//  21. A change of members is committed only once its leader has saved it. The leader then applies it at once, and
+//  21. A change of members is committed only once its leader has saved it, and can apply it at once. So the leader
 //      does not go on committing with voters who have been told that they may leave.
 //
 // A leader's entries and all heartbeats leave at once. The store's log is the one on disk, but its rosters and markers
@@ -36,6 +36,9 @@ type saving struct {
 	choresTurn       bool
 	checkpointWanted bool // a chore will see whether one is due
 	checkpointing    bool
+	// While encoding, the machine is putting its changes into records, and unapplied holds Raft's MsgStorageApply.
+	encoding  bool
+	unapplied []*raftpb.Message
 
 	// While restarting, Raft hears nothing, since its store is still to change. It then stands if standAgain is set.
 	restarting, standAgain bool
@@ -130,10 +133,12 @@ func (c *Core) writeLog(w *logWrite) {
 	c.stopOn(err)
 	if err != nil {
 		return
-	} else if w.download != nil {
-		change = c.installation(w.hard, w.download)
 	}
-	c.write(change.batch, func(ok bool) {
+	var restore func() error
+	if w.download != nil {
+		change, restore = c.installation(w.hard, w.download)
+	}
+	c.writeAnd(change.batch, restore, func(ok bool) {
 		c.saving.current = nil
 		if ok {
 			c.stopOn(change.done())
@@ -160,13 +165,21 @@ func (c *Core) saved(w *logWrite) {
 	if c.saving.restarting && !c.saving.pending() {
 		c.restartRaft()
 	}
+	c.recount()
+}
+
+// recount lets a leader count what point 21 has held back.
+func (c *Core) recount() {
 	if state := c.raft.BasicStatus(); state.RaftState == raft.StateLeader {
 		c.countWithheld(state.GetTerm())
 	}
 }
 
 // write begins a write on an idle disk, and later tells then whether the disk took it.
-func (c *Core) write(batch []disk.Record, then func(ok bool)) {
+func (c *Core) write(batch []disk.Record, then func(ok bool)) { c.writeAnd(batch, nil, then) }
+
+// writeAnd is write, with more slow work to follow a success unless that is nil.
+func (c *Core) writeAnd(batch []disk.Record, more func() error, then func(ok bool)) {
 	if len(batch) == 0 {
 		then(true)
 		return
@@ -175,6 +188,9 @@ func (c *Core) write(batch []disk.Record, then func(ok bool)) {
 	s.busy, s.began = true, c.ticks
 	c.aside(func() func() {
 		err := c.cfg.Disk.Write(batch)
+		if err == nil && more != nil {
+			err = more()
+		}
 		return func() {
 			s.took = c.writingTicks()
 			s.busy = false

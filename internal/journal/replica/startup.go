@@ -229,7 +229,8 @@ func (c *Core) harmless() uint64 {
 }
 
 func (c *Core) count(p *peer, index uint64) {
-	if change := c.store.newestRoster().At.Index; change > c.store.lastIndex() { // Point 21.
+	change := c.store.newestRoster().At.Index
+	if change > c.store.lastIndex() || change > c.applied && c.saving.encoding { // Point 21.
 		index = min(index, change-1)
 	}
 	p.withheld.counted = max(p.withheld.counted, index)

@@ -189,7 +189,8 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine, now func() time.T
 		at.Commit = s.lastIndex() // One disk is a majority.
 	}
 	s.hard = &raftpb.HardState{Term: &at.Term, Vote: &at.Vote, Commit: &at.Commit}
-	return s, s.restore(machine)
+	s.state = disk.NewSection(d, placeOfState(format))
+	return s, machine.Restore(s.state)
 }
 
 func readPosition(d disk.Disk) (at position, err error) {
@@ -223,11 +224,6 @@ func loadEntries(d disk.Disk) ([]*raftpb.Entry, error) {
 		err = errors.Join(err, proto.Unmarshal(r.Value, entries[i]))
 	}
 	return entries, err
-}
-
-func (s *store) restore(machine StateMachine) error {
-	s.state = disk.NewSection(s.disk, placeOfState(s.format))
-	return machine.Restore(s.state)
 }
 
 // reset empties the log in memory, which then continues from a checkpoint.
@@ -329,8 +325,7 @@ func dropEntries(after, through uint64) (batch []disk.Record) {
 
 // checkpointing replaces the log up to the machine's last entry by the records that those entries changed.
 // Further entries may be applied before it is done.
-func (s *store) checkpointing(machine StateMachine, at point) (update, error) {
-	machine.Checkpoint()
+func (s *store) checkpointing(at point) (update, error) {
 	state, stateSaved := s.state.Changes()
 	blobs := s.blobs.unsaved()
 	head, roster := s.head(nil, at.Index, at), s.roster
