@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -420,6 +421,11 @@ func (c *Core) handle(ready raft.Ready) {
 	}
 }
 
+// urgentKinds are the small messages that an election or a commit waits for.
+var urgentKinds = []raftpb.MessageType{
+	raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgAppResp,
+}
+
 // sendRaft applies point 19. A message that waits says what was true of both ends when Raft made it.
 func (c *Core) sendRaft(m *raftpb.Message) {
 	to, kind := c.peer(m.GetTo()), m.GetType()
@@ -435,6 +441,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	if envelope.bulk && len(m.GetEntries()) > 0 {
 		envelope.entries = cargo{term: m.GetTerm(), after: m.GetIndex(), boot: to.boot}
 	}
+	envelope.urgent = c.tripTicks() > 0 && !m.GetReject() && slices.Contains(urgentKinds, kind)
 	send := func() {
 		c.cfg.Send(envelope)
 		c.noteElection(m, data)

@@ -153,6 +153,7 @@ type Message struct {
 	Stock   []byte // an encoded stockTalk
 
 	bulk     bool  // it is of a kind that can be large
+	urgent   bool  // it is small, and a lost packet ahead of it would cost much
 	entries  cargo // set if it holds a leader's
 	reminder bool  // it is a hello that even a revoked key may be given
 }

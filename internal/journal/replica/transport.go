@@ -48,8 +48,9 @@ func (r route) enqueue(m Message) {
 		r.bulk.enqueue(m)
 	case !m.reminder:
 		r.control.enqueue(m)
-		// A hello also opens the other lane, or else the first write after an election would wait for a connection.
-		if m.Raft == nil && m.Fetch == nil && !r.bulk.posting.Load() {
+		// A lost packet holds up all behind it, and heartbeats are many packets. So an urgent message takes both lanes.
+		// A hello also opens the other one, or else the first write after an election would wait for a connection.
+		if m.urgent || m.Raft == nil && m.Fetch == nil && !r.bulk.posting.Load() {
 			r.bulk.enqueue(m)
 		}
 	case r.reminders != nil:
