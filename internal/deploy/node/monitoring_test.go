@@ -62,7 +62,6 @@ func TestHealthIsProbedWithoutACertificate(t *testing.T) {
 func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 	testsize.Long(t)
 	s := newSite(t)
-	s.start("coordinator-1", pki.Coordinator)
 	alice := s.connect("alice", pki.Operator)
 	names := []string{"a", "b", "c"}
 	for seed, name := range names {
@@ -71,7 +70,9 @@ func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 			Population: servicetest.Text("groups: [{name: all, count: 20000}]"),
 		}))
 	}
-	// Nobody polls them. That would change their priority at moments which decide how many are let in.
+	// Their priorities must change together, since each has places of its own. A run counts as awaited for a while
+	// after it is first seen, and after each poll. So the coordinator finds all three at once, and nobody polls.
+	s.start("coordinator-1", pki.Coordinator)
 	stages := func() string {
 		var seen []string
 		for _, run := range must.Have(alice.Client.Status(t.Context())).Runs {
