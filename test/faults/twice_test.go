@@ -97,20 +97,32 @@ func TestTwoWorkersHoldOneRange(t *testing.T) {
 	})
 }
 
-// Workers that were given up still have their troupes, and answer, after the conductor has cast others.
+// Workers that were given up still have their troupes, and answer: after the conductor has cast others, and when all
+// were frozen, so that the same ones are cast again.
 func TestTroupesAreCastTwice(t *testing.T) {
 	withoutRelays(t, func(s *striker) {
-		s.during("frozen workers", round{thePlay, 0}, s.afterResults(12), func(ctx context.Context, _ rig.NodeStatus) bool {
-			conductor, _ := s.awaitConductor(ctx, s.run(), nil)
+		inThePlay, moment := round{thePlay, 0}, s.afterResults(12)
+		s.during("a frozen crew", inThePlay, moment, func(ctx context.Context, _ rig.NodeStatus) bool {
+			conductor, found := s.awaitConductor(ctx, s.run(), nil)
+			if !found {
+				return false
+			}
 			for _, worker := range s.cluster.Workers() {
 				if worker.Name != conductor.Name {
 					defer worker.Pause()()
 				}
 			}
-			for ctx.Err() == nil && !conductor.Logged("casting lost troupes") && !conductor.Logged("moving troupes") {
+			casts := func() int { return conductor.Mentions("casting lost troupes") + conductor.Mentions("moving troupes") }
+			for before := casts(); ctx.Err() == nil && casts() == before; {
 				s.step(ctx)
 			}
 			return ctx.Err() == nil
+		})
+		s.during("frozen workers", inThePlay, moment, func(ctx context.Context, _ rig.NodeStatus) bool {
+			for _, worker := range s.cluster.Workers() {
+				defer worker.Pause()()
+			}
+			return clients.Sleep(ctx, givenUp)
 		})
 	})
 }

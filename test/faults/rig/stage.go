@@ -186,10 +186,13 @@ func (r Replica) Installed() int {
 }
 
 // Logged reports whether a text is in its log.
-func (n Node) Logged(text string) bool { return bytes.Contains(n.node.readLog(), []byte(text)) }
+func (n Node) Logged(text string) bool { return n.Mentions(text) > 0 }
+
+// Mentions counts a text in its log.
+func (n Node) Mentions(text string) int { return bytes.Count(n.node.readLog(), []byte(text)) }
 
 // Leads counts the elections that it has won, in all its lives.
-func (r Replica) Leads() int { return bytes.Count(r.node.readLog(), []byte(`"leader":"`+r.Name+`"`)) }
+func (r Replica) Leads() int { return r.Mentions(`"leader":"` + r.Name + `"`) }
 
 // Secede puts a journal of its own at the address of a replica that is stopped, under that replica's key.
 func (r Replica) Secede() (stop func()) {
