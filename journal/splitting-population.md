@@ -1,6 +1,6 @@
 # Splitting `population` and the run's record
 
-**The problem.** `internal/population` had 10,192 lines in one package, which read files, drew resolvers and revised inventories. The ledger's `runRecord` had loose fields that any of 40 files might write. Both were to be split by moving code only.
+**The problem.** `internal/population` had 10,192 lines in one package, which read files, drew resolvers and revised inventories. The ledger's `runRecord` had loose fields that any of its files might write. Both were to be split by moving code only.
 
 ## The population
 
@@ -10,8 +10,8 @@ Each cut was tried on the type checker's graph of uses first. The table counts t
 |---|--:|--:|---|
 | Inventories' text to rows | 27 | 0 | `inventory`, 1,170 lines, in c2d154e3 and 2b381b6d. Most of the names are a row's fields. |
 | A drawn resolver: behaviours, restarts, observations, changes | 31 | 0 | `life`, 945 lines, in 826b5935 |
-| Revising, comparing and carrying over | 6 | 197 | Not made. It works on the roster's chunks, tables and recipes, and about half of those names are private. Its files begin with `revise` or `compare`. |
-| All reading and writing of files | over 40 | over 20 | Not made. The reader builds a `Population` and checks it with a roster, and revising uses the reader. |
+| Revising, comparing and carrying over | 6 | 197 | Not made. It works on the roster's chunks, tables and recipes, and most of those names are private. Its files begin with `revise` or `compare`. |
+| All reading and writing of files | about 40 | about 20 | Not made. The reader builds a `Population` and checks it with a roster, and revising uses the reader. |
 | The manifest | 13 | 11 | Not made. It would take the encoding of promises and assumptions along. |
 | The bound terms (`program`) | 30 | 0 | Not made. The binder writes every field, so nothing would stay private. |
 
