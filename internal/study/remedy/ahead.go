@@ -47,7 +47,7 @@ func (s *search) tryBesideItsTests(ctx context.Context, c change, isAnswer bool)
 	context.AfterFunc(s.ahead.ended, cancel)
 	hope, threads := &trial{change: c, manifest: manifest}, threadsFor(s.run.Resolvers)
 	if s.hopeful && s.bars != nil {
-		s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
+		s.foresee(testing, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
 	}
 	s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.trySeeds(ctx, hope, false) })
 	t, err := s.try(ctx, c)

@@ -112,6 +112,7 @@ func (l luck) cushion(r report.Report, extra int64) (cushion []int64) {
 }
 
 // trySeeds rehearses a trial with other seeds. Unless it is to be thorough, it stops once too many have failed.
+// A hope is only polled, since playLast tests it again.
 func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, error) {
 	var all luck
 	p := t.plan
@@ -125,8 +126,11 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	for _, count := range batches {
 		batch := make(luck, count)
 		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
-			seed := slices.Max(s.seeds) + uint64(len(all)+i+1)
-			batch[i], err = s.rehearse(ctx, p, t.manifest, seed)
+			if seed := s.otherSeed(len(all) + i); s.hopeful && s.seedGrain > 0 {
+				batch[i], err = s.poll(ctx, s.seedGrain, p, t.manifest, seed)
+			} else {
+				batch[i], err = s.rehearse(ctx, p, t.manifest, seed)
+			}
 			return err
 		})
 		if err != nil {
@@ -139,6 +143,8 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	}
 	return all, nil
 }
+
+func (s *search) otherSeed(i int) uint64 { return slices.Max(s.seeds) + uint64(i+1) }
 
 // restsOnLuck reports whether other seeds fail a go that needed no play, or an earlier one.
 // It does not ask where rehearsals are so cheap that a search can be exact.

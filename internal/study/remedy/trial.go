@@ -47,8 +47,8 @@ type search struct {
 	hopeful bool
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
 	oneIn int64
-	// grain is that of a poll, or zero if none is taken.
-	grain int64
+	// Polls of dates have dateGrain, and those of other seeds seedGrain.
+	dateGrain, seedGrain grain
 	// bars are what a change must meet beyond a go on the run's seeds.
 	bars          []bar
 	trials        map[inputs]*trial
@@ -298,7 +298,7 @@ func (s *search) eachSeed(ctx context.Context, t *trial, visit func(*trial) (mor
 type rehearsal struct {
 	inputs
 	seed   uint64
-	polled bool
+	polled grain
 }
 
 // rehearse is safe for concurrent use, and does each rehearsal once.
@@ -311,7 +311,7 @@ func (s *search) rehearse(
 func (s *search) rehearseBy(
 	ctx context.Context, by sweep.Manner, p *plan.Plan, m *population.Manifest, seed uint64,
 ) (report.Report, error) {
-	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed, false}
+	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed, 0}
 	r, err := s.reports.Await(ctx, key, func() (report.Report, error) {
 		by.Effort = s.effortFor(key.inputs)
 		if p.Limits == nil { // It only asks how long the play is.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/sweep"
@@ -87,12 +88,12 @@ func (s *search) luckOf(ctx context.Context, l lever, t *trial) (luck, error) {
 	for i, phase := range t.own.Phases {
 		taken[i] = room(hope.Phases[i]) - room(phase)
 	}
-	others, err := s.trySeedsUnlimited(ctx, t)
-	for i := range others {
-		others[i] = cushioned(others[i], taken)
-	}
+	others := make(luck, otherSeeds)
 	t.roomy = true
-	return others, err
+	return others, parallel.Limited(ctx, otherSeeds, otherSeeds, func(ctx context.Context, i int) (err error) {
+		others[i], err = s.withRoom(ctx, t, s.otherSeed(i), taken)
+		return err
+	})
 }
 
 func (s *search) trySeedsUnlimited(ctx context.Context, t *trial) (luck, error) {
