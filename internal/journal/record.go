@@ -100,7 +100,10 @@ func (b *runRecord) advance(at time.Time, actor string) {
 // irreversible step with a complete report, and has none for that step.
 func (b *runRecord) markSafePoint(at time.Time, actor string) {
 	next := b.next()
-	if last := lastSafePoint(b.Entries); next.Irreversible && b.Complete() && (last == nil || *last != next.Step) {
+	if !next.Irreversible || !b.Complete() {
+		return
+	}
+	if last := lastSafePoint(b.Entries); last == nil || *last != next.Step {
 		b.append(at, Entry{Kind: KindSafePoint, Step: next.Step, Actor: actor, Seal: b.Phases[b.Saved].Seal})
 	}
 }

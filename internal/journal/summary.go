@@ -45,8 +45,16 @@ func (b *runRecord) summary() *Summary {
 		actual: b.Actual, pending: b.Pending(), created: b.Created, version: b.Version, epoch: b.Epoch,
 		remains: Remains{b.Seed, b.Resolvers, b.Users, b.CreatedAt}, needs: b.needs(), createdBy: b.CreatedBy,
 	}
-	for _, entry := range b.Entries {
-		s.plain, s.populations = withHash(s.plain, entry.Plan), withHash(s.populations, entry.Population)
+	var last Inputs
+	for i := range b.Entries {
+		entry := &b.Entries[i]
+		if entry.Plan != last.Plan {
+			s.plain = append(s.plain, unique.Make(entry.Plan))
+		}
+		if entry.Population != last.Population {
+			s.populations = append(s.populations, unique.Make(entry.Population))
+		}
+		last = entry.Inputs
 		for _, hash := range entry.Lists() {
 			s.plain = append(s.plain, unique.Make(hash))
 		}
@@ -57,13 +65,6 @@ func (b *runRecord) summary() *Summary {
 	return s
 }
 
-func withHash(hashes []unique.Handle[string], hash string) []unique.Handle[string] {
-	if handle := unique.Make(hash); !slices.Contains(hashes, handle) {
-		return append(hashes, handle)
-	}
-	return hashes
-}
-
 func (b *runRecord) needs() []mark {
 	var marks []mark
 	need := func(prefix string, names ...string) {
@@ -71,9 +72,9 @@ func (b *runRecord) needs() []mark {
 			marks = append(marks, markOf(prefix+name))
 		}
 	}
-	for _, entry := range b.Entries {
-		if entry.Seal != nil {
-			need(attachmentPrefix, entry.Seal.Report, entry.Seal.SharesHash)
+	for i := range b.Entries {
+		if seal := b.Entries[i].Seal; seal != nil {
+			need(attachmentPrefix, seal.Report, seal.SharesHash)
 		}
 	}
 	need(attachmentPrefix, b.unchained()...)

@@ -31,6 +31,8 @@ const (
 	inboxSize = 256
 	// blobsInFlight keeps an upload from filling the log faster than other proposals can pass it.
 	blobsInFlight = 64
+	// briefLog is the entries between the checkpoints of a Brief replica, which each command must replay.
+	briefLog = 32
 	// stuckAfter is how long a write or a turn of the Core may take before the replica no longer passes for healthy.
 	stuckAfter = 5 * time.Second
 	// abandonAfter is how long a replica waits for the users of a damaged file, whose locks bbolt may never release.
@@ -128,10 +130,14 @@ func Start(cfg Config) (*Node, error) {
 		}
 		return time.Now()
 	}
+	var checkpointEvery int
+	if cfg.Brief {
+		checkpointEvery = briefLog
+	}
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
 		Founded: cfg.Founded, Listen: cfg.Listen, Listed: slices.Sorted(maps.Keys(cfg.Addresses)),
-		MostLogBytes: int(memory.Budget() / 4),
+		MostLogBytes: int(memory.Budget() / 4), CheckpointEvery: checkpointEvery,
 
 		Needs: cfg.Needs, Now: now, Aside: n.aside,
 		Random: rand.New(rand.NewChaCha8(seed)),
