@@ -49,6 +49,9 @@ func (s *search) tryBesideItsTests(ctx context.Context, c change, isAnswer bool)
 	if s.hopeful && s.bars != nil {
 		s.foresee(testing, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
 	}
+	if s.hopeful && s.seedGrain > 0 {
+		threads = pollThreads
+	}
 	s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.trySeeds(ctx, hope, false) })
 	t, err := s.try(ctx, c)
 	if !t.isGo() {

@@ -3,11 +3,13 @@ package remedy
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
@@ -22,7 +24,7 @@ import (
 type gains struct {
 	*search
 	before, after *trial
-	pairs         map[seedPhase]phasePair
+	pairs         *memo.Memo[seedPhase, phasePair]
 	// coarse is set where rehearsals are dear and owners many. Other seeds would undo a fine choice among those anyway.
 	coarse bool
 }
@@ -39,13 +41,10 @@ type phasePair struct {
 }
 
 func (s *search) newGains(before, after *trial) *gains {
-	return &gains{search: s, before: before, after: after, pairs: map[seedPhase]phasePair{}}
+	return &gains{search: s, before: before, after: after, pairs: memo.New[seedPhase, phasePair](math.MaxInt32)}
 }
 
 func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err error) {
-	if pair, known := g.pairs[key]; known {
-		return pair, nil
-	}
 	var both errgroup.Group
 	both.Go(func() (err error) {
 		_, pair.after, err = g.fetchOf(ctx, g.after, key)
@@ -55,11 +54,8 @@ func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err e
 		pair.run, pair.before, err = g.fetchOf(ctx, g.before, key)
 		return err
 	})
-	if err := both.Wait(); err != nil {
-		return pair, err
-	}
-	g.pairs[key] = pair
-	return pair, nil
+	err = both.Wait()
+	return pair, err
 }
 
 func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.Run, *records.Phase, error) {
@@ -90,7 +86,8 @@ func decisiveMoment(phase report.Phase) time.Time {
 
 // at returns each owner's gain at one moment of a phase.
 func (g *gains) at(ctx context.Context, seed uint64, number int, at time.Time) (*userDemand, error) {
-	pair, err := g.fetch(ctx, seedPhase{seed, number})
+	key := seedPhase{seed, number}
+	pair, err := g.pairs.Get(key, func() (phasePair, error) { return g.fetch(ctx, key) })
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/report"
@@ -134,21 +135,24 @@ func (g *gains) learn(ctx context.Context, demands []*userDemand, t *trial, roun
 			d.users = min(d.users, d.gainOf(t.owners)-room(phase))
 		}
 	}
-	for number, phase := range t.Phases {
+	more := make([]*userDemand, len(t.Phases))
+	err := parallel.Each(ctx, len(more), func(number int) error {
+		phase := t.Phases[number]
 		if room(phase) >= 0 {
-			continue
+			return nil
 		}
 		d, err := g.at(ctx, t.Seed, number, decisiveMoment(phase))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		d.users = d.gainOf(t.owners) - room(phase)*max(round-3, 1)
 		if g.coarse {
 			d.users += phase.Limit.Allowed() / coarseness
 		}
-		demands = append(demands, d)
-	}
-	return demands, nil
+		more[number] = d
+		return nil
+	})
+	return append(demands, slices.DeleteFunc(more, func(d *userDemand) bool { return d == nil })...), err
 }
 
 // dropOwners leaves out those that the estimates chose in vain: the least useful first, and more at

@@ -1,0 +1,94 @@
+package remedy
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// A poll simulates the large resolvers and a sample of the others, on this machine and without overload.
+// It rules out dates, and shows how much seeds differ. No decision that is shown rests on one.
+
+const (
+	// A poll simulates one resolver in polledOneIn at most.
+	polledOneIn = 12
+	// It is fine enough if the users who may fail are so many grains.
+	grainsForDates, grainsForSeeds = 1 << 9, 1 << 12
+	// With fewer than fewestGrains it cannot tell seeds apart.
+	fewestGrains = 1 << 8
+	pollThreads  = 4
+)
+
+// A grain is the users that each resolver of a poll's sample stands for. Zero means that no poll is taken.
+type grain int64
+
+// doubt returns the most by which chance moves a phase's margin, where that is near zero.
+func (g grain) doubt(p report.Phase) int64 {
+	const deviations = 4
+	return deviations * int64(math.Sqrt(float64(g)*float64(p.Limit.Allowed()+int64(g))))
+}
+
+// findGrains makes them as fine as the cost allows. The more users the large resolvers have, the finer that is.
+func (s *search) findGrains(ctx context.Context) error {
+	most := s.run.Resolvers / polledOneIn
+	allowed := int64(float64(s.base.Users) * float64(s.plan.Limits.UsersFailingPPB) / float64(input.Whole))
+	finest := max(s.base.Users/most, 1)
+	r, err := s.poll(ctx, grain(finest), s.plan, s.manifest, s.seeds[0])
+	if err != nil {
+		return err
+	}
+	last := r.Phases[len(r.Phases)-1]
+	finest = max(min(finest*(last.Validates+last.Fails+last.Unknown)/most, finest), 1)
+	s.dateGrain = grain(max(allowed/grainsForDates, finest))
+	hasExposure := func(p report.Phase) bool { return p.Limit != nil && p.Limit.Exposed != nil }
+	if finest <= allowed/fewestGrains && !slices.ContainsFunc(r.Phases, hasExposure) {
+		s.seedGrain = grain(max(allowed/grainsForSeeds, finest))
+	}
+	return nil
+}
+
+// poll is rehearse for an estimate.
+func (s *search) poll(
+	ctx context.Context, g grain, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	p = sweep.Unlimited(p)
+	key := rehearsal{inputs{p.Hash(), m.Hash()}, seed, g}
+	r, err := s.reports.Await(ctx, key, func() (report.Report, error) {
+		r := report.Report{Seed: seed, Resolvers: s.run.Resolvers / polledOneIn}
+		job, err := engine.NewJob(p, m, jobs.Chunks(ctx, s.scratch.Service), seed)
+		if err == nil {
+			r.Phases, err = job.Poll(ctx, int64(g), pollThreads)
+		}
+		if err != nil {
+			return r, err
+		}
+		return sweep.Ahead(r, s.past), nil
+	})
+	if err == nil {
+		s.bill.add(key, r)
+	}
+	return r, err
+}
+
+// withRoom returns how a trial fares with a seed and without overload, once some users are taken from each phase's
+// margin. That is a poll's word only if chance cannot have decided it.
+func (s *search) withRoom(ctx context.Context, t *trial, seed uint64, taken []int64) (report.Report, error) {
+	if g := s.seedGrain; g > 0 {
+		r, err := s.poll(ctx, g, t.plan, t.manifest, seed)
+		r = cushioned(r, taken)
+		isClose := func(p report.Phase) bool { return p.Limit != nil && room(p) < g.doubt(p) }
+		if err != nil || r.Decision == report.Go && !slices.ContainsFunc(r.Phases, isClose) {
+			return r, err
+		}
+	}
+	r, err := s.rehearse(ctx, sweep.Unlimited(t.plan), t.manifest, seed)
+	return cushioned(r, taken), err
+}
