@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -15,6 +16,11 @@ import (
 
 var unpacker = must.Have(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(1<<31)))
 
+var packers = sync.Pool{New: func() any {
+	return must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<16),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true)))
+}}
+
 // The first byte says whether the rest is compressed.
 const plain, compressed = 0, 1
 
@@ -25,8 +31,8 @@ func Pack(value encoding.BinaryMarshaler) ([]byte, error) {
 	if len(data) < worthCompressing {
 		return append([]byte{plain}, data...), err
 	}
-	packer := must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<16),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true)))
+	packer, _ := packers.Get().(*zstd.Encoder)
+	defer packers.Put(packer)
 	return packer.EncodeAll(data, []byte{compressed}), err
 }
 

@@ -50,8 +50,16 @@ func (s *site) takeQuickBeats(until int64) {
 	most := s.mostLateTries()
 	from := min(s.built, until>>load.PageBits+1)
 	for i := range s.late {
+		s.lateTries += s.late[i].tries
+	}
+	for i := range s.late {
 		late := &s.late[i]
-		s.lateTries += late.tries
+		for k := 0; k < len(late.quick) && s.lateTries <= most; k++ {
+			s.lateTries += (s.built<<load.PageBits - int64(late.quick[k].At)) / late.quick[k].Period()
+		}
+	}
+	for i := range s.late {
+		late := &s.late[i]
 		for _, beat := range late.quick {
 			if s.lateTries <= most {
 				s.repeat(beat)
@@ -71,7 +79,6 @@ func (s *site) repeat(beat troupe.Point) {
 	s.rhythms.add(beat)
 	for try := range changesOf(beat, s.built<<load.PageBits) {
 		s.addIfWatched(try)
-		s.lateTries++
 	}
 }
 

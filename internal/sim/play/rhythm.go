@@ -25,7 +25,10 @@ type row struct {
 	tries    cells
 }
 
-func (r *rhythm) phaseOf(second int64) int64 { return (second%r.period + r.period) % r.period }
+func (r *rhythm) phaseOf(second int64) int64 {
+	phase := int64(int32(second) % int32(r.period))
+	return phase + phase>>63&r.period
+}
 
 func (r *rhythm) add(second int64, amount load.Rate) {
 	phase := r.phaseOf(second)
@@ -114,11 +117,15 @@ func (all *rhythms) of(period int64, way load.Way) *rhythm {
 	return r
 }
 
-// fill adds the rhythms' tries to a block, and then some points of its page, which may change the rhythms.
-func (all *rhythms) fill(b *block, points []troupe.Point) {
+// sound adds their tries to a block.
+func (all *rhythms) sound(b *block) {
 	for _, r := range *all {
 		r.sound(b)
 	}
+}
+
+// take adds some points of its page to a block that has had that. They may change the rhythms.
+func (all *rhythms) take(b *block, points []troupe.Point) {
 	for len(points) > 0 {
 		p := points[0]
 		if p.Period() == 0 {

@@ -49,7 +49,7 @@ type page struct {
 	boundSteps [keyset.Transports]load.Rate
 	watched    bool
 	// waiting holds its beats until it is built, and its other points until it has a block. For aside, see goBack.
-	waiting []troupe.Point
+	waiting *batch
 	aside   rhythms
 	block   *block
 }
@@ -191,21 +191,32 @@ func (s *site) expect(until int64) {
 }
 
 func (p *page) fill(all *rhythms) {
-	all.fill(p.block, p.waiting)
-	if p.waiting != nil {
-		lists.Put(new(p.waiting[:0]))
-		p.waiting = nil
+	all.sound(p.block)
+	for p.waiting != nil {
+		taken := p.waiting
+		all.take(p.block, taken.points[:taken.count])
+		p.waiting, taken.earlier = taken.earlier, nil
+		batches.Put(taken)
 	}
 }
 
-var lists = sync.Pool{New: func() any { return new([]troupe.Point) }}
+// A batch holds a few points that wait. Lists would leave much garbage as they grow.
+type batch struct {
+	earlier *batch
+	count   int
+	points  [31]troupe.Point
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
 
 func (p *page) wait(point troupe.Point) {
-	if p.waiting == nil {
-		spare, _ := lists.Get().(*[]troupe.Point)
-		p.waiting = *spare
+	if p.waiting == nil || p.waiting.count == len(p.waiting.points) {
+		next, _ := batches.Get().(*batch)
+		next.earlier, next.count = p.waiting, 0
+		p.waiting = next
 	}
-	p.waiting = troupe.Push(p.waiting, point)
+	p.waiting.points[p.waiting.count] = point
+	p.waiting.count++
 }
 
 func (s *site) pageOf(p troupe.Point) *page { return &s.pages[int64(p.At)>>load.PageBits-s.first] }

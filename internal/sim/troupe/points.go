@@ -26,9 +26,18 @@ const (
 
 // A desk is the room for encoding or decoding one set.
 type desk struct {
-	points, spare []Point
-	columns       [columns][]byte
-	huffman       huff0.Scratch
+	runs, spare []run
+	// cells adds up the points of one figure and page, which are in the seconds that are written.
+	cells   [load.PageSeconds]load.Rate
+	written load.Seconds
+	columns [columns][]byte
+	huffman huff0.Scratch
+}
+
+// A run is the points of a list, from some place on, that are beside the first. Its key is their figure and page.
+type run struct {
+	key        uint64
+	list, from int32
 }
 
 var desks = sync.Pool{New: func() any { return new(desk) }}
@@ -40,27 +49,38 @@ func (p Point) stripe() int32 { return p.At >> load.PageBits & (Stripes - 1) }
 func encodePoints(lists [][]Point) (data []byte) {
 	d, _ := desks.Get().(*desk)
 	defer desks.Put(d)
-	points := addUp(d.sort(lists))
-	if len(points) == 0 {
-		return nil
-	}
 	var table [256]load.Rate
 	distances := d.columns[gaps][:0]
 	places, news := d.columns[slots][:0], d.columns[amounts][:0]
-	last := Point{Figure: ^points[0].Figure}
-	for _, p := range points {
-		if p.Figure == last.Figure {
-			distances = binary.AppendUvarint(distances, uint64(int64(p.At)-int64(last.At)))
-		} else {
-			distances = appendInts(distances, 0, int64(p.Figure), int64(p.At))
+	var last Point
+	for runs := d.sort(lists); len(runs) > 0; {
+		p := lists[runs[0].list][runs[0].from]
+		runs = d.addUp(lists, runs)
+		for word, rest := range d.written {
+			for d.written[word] = 0; rest != 0; rest &= rest - 1 {
+				second := (word*64 + bits.TrailingZeros64(rest)) & (load.PageSeconds - 1)
+				p.At, p.Amount = p.At&-load.PageSeconds+int32(second), d.cells[second]
+				d.cells[second] = 0
+				switch {
+				case p.Amount == 0:
+					continue
+				case p.Figure == last.Figure:
+					distances = binary.AppendUvarint(distances, uint64(int64(p.At)-int64(last.At)))
+				default:
+					distances = appendInts(distances, 0, int64(p.Figure), int64(p.At))
+				}
+				slot := slotOf(p.Amount)
+				if table[slot] != p.Amount {
+					zeros := min(bits.TrailingZeros64(uint64(p.Amount))/10, 3) // Many are whole queries.
+					news = binary.AppendVarint(news, int64(p.Amount)>>(10*zeros)<<2|int64(zeros))
+					table[slot], slot = p.Amount, 0
+				}
+				places, last = append(places, slot), p
+			}
 		}
-		slot := slotOf(p.Amount)
-		if table[slot] != p.Amount {
-			zeros := min(bits.TrailingZeros64(uint64(p.Amount))/10, 3) // Many are whole queries.
-			news = binary.AppendVarint(news, int64(p.Amount)>>(10*zeros)<<2|int64(zeros))
-			table[slot], slot = p.Amount, 0
-		}
-		places, last = append(places, slot), p
+	}
+	if len(places) == 0 {
+		return nil
 	}
 	d.columns = [...][]byte{distances, places, news}
 	data = make([]byte, 0, len(distances)+len(places)/2+len(news))
@@ -70,68 +90,53 @@ func encodePoints(lists [][]Point) (data []byte) {
 	return data
 }
 
-// sort orders points by their figure and time, a digit at a time.
-func (d *desk) sort(lists [][]Point) []Point {
-	const widestDigit = 11
-	first, last := int32(math.MaxInt32), int32(math.MinInt32)
-	var count int
-	var figures Figure
-	for _, list := range lists {
-		count += len(list)
-		for _, p := range list {
-			first, last = min(first, p.At), max(last, p.At)
-			figures |= p.Figure
-		}
-	}
-	if count == 0 {
-		return nil
-	}
-	timeBits := bits.Len32(uint32(last - first))
-	keyBits := max(timeBits+bits.Len32(uint32(figures)), 1)
-	passes := (keyBits-1)/min(bits.Len(uint(count))+3, widestDigit) + 1
-	width := (keyBits-1)/passes + 1
-	var starts [1 << widestDigit]int32
-	for shift := 0; shift < keyBits; shift += width {
-		digit := func(p *Point) uint64 {
-			key := uint64(p.Figure)<<(timeBits&63) | uint64(uint32(p.At-first))
-			return key >> (shift & 63) & (1<<(width&63) - 1) % (1 << widestDigit)
-		}
-		d.points, d.spare = slices.Grow(d.spare[:0], count)[:count], d.points
-		clear(starts[:1<<width])
-		for _, list := range lists {
-			for i := range list {
-				starts[digit(&list[i])]++
+// sort returns the runs of some lists, in order. It takes a digit at a time, and only where their keys differ.
+func (d *desk) sort(lists [][]Point) []run {
+	const widestDigit, pageBits = 11, 32 - load.PageBits
+	runs, differ := d.runs[:0], uint64(0)
+	for i, list := range lists {
+		for k, p := range list {
+			if k == 0 || !p.IsBeside(list[k-1]) {
+				key := uint64(p.Figure)<<pageBits | uint64(int64(p.At)-math.MinInt32)>>load.PageBits
+				runs = append(runs, run{key, int32(i), int32(k)})
+				differ |= key ^ runs[0].key
 			}
 		}
-		start, sorted := int32(0), d.points
-		for i, size := range starts[:1<<width] {
+	}
+	var starts [1 << widestDigit]int32
+	for width := min(bits.Len(uint(len(runs)))+2, widestDigit); differ != 0; {
+		shift, mask := bits.TrailingZeros64(differ)&63, uint64(1)<<width-1
+		differ &^= mask << shift
+		clear(starts[:mask+1])
+		for _, r := range runs {
+			starts[r.key>>shift&mask%uint64(len(starts))]++
+		}
+		start, sorted := int32(0), slices.Grow(d.spare[:0], len(runs))[:len(runs)]
+		for i, size := range starts[:mask+1] {
 			starts[i], start = start, start+size
 		}
-		for _, list := range lists {
-			for i := range list {
-				place := &starts[digit(&list[i])]
-				sorted[*place] = list[i]
-				*place++
-			}
+		for _, r := range runs {
+			place := &starts[r.key>>shift&mask%uint64(len(starts))]
+			sorted[*place] = r
+			*place++
 		}
-		lists = [][]Point{sorted}
+		runs, d.spare = sorted, runs
 	}
-	return d.points
+	d.runs = runs
+	return runs
 }
 
-// addUp leaves one of some sorted points for each figure and time, unless they come to nothing.
-func addUp(points []Point) []Point {
-	kept, sum := points[:0], load.Rate(0)
-	for i, p := range points {
-		sum += p.Amount
-		if i+1 < len(points) && points[i+1].At == p.At && points[i+1].Figure == p.Figure {
-			continue
-		}
-		if sum != 0 {
-			kept, sum = append(kept, Point{sum, p.At, p.Figure}), 0
+// addUp does so with those of some runs that have the key of the first. It returns the rest.
+func (d *desk) addUp(lists [][]Point, runs []run) []run {
+	for key := runs[0].key; len(runs) > 0 && runs[0].key == key; runs = runs[1:] {
+		list := lists[runs[0].list][runs[0].from:]
+		for i := 0; i < len(list) && list[i].IsBeside(list[0]); i++ {
+			second := int64(list[i].At) & (load.PageSeconds - 1)
+			d.cells[second] += list[i].Amount
+			d.written.Add(second)
 		}
 	}
-	return kept
+	return runs
 }
 
 // A piece is room for decoded points.
