@@ -24,8 +24,9 @@ import (
 const (
 	sealItem = iota
 	tallyItem
-	// denialsItem is only under the last phase's.
+	// These are only under the last phase's.
 	denialsItem
+	stakesItem
 )
 
 func mayBeUpdated(job *engine.Job, run lead.Computation) bool {
@@ -133,9 +134,9 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 		r.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, encoded)
 		return err
 	}
-	if task.CountsDenials() {
+	if item, revise := r.countIn(task); revise != nil {
 		encoded, err := result.MarshalBinary()
-		r.outcomes.disk.Put(diskKey(lastKey(r.job)), denialsItem, encoded)
+		r.outcomes.disk.Put(diskKey(lastKey(r.job)), item, encoded)
 		return err
 	}
 	tallies, err := result.Tallies(task)
@@ -150,9 +151,23 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 	return nil
 }
 
+// countIn returns the item that keeps a count of everybody, and how to revise that. It is nil for any other task.
+func (r *reviser) countIn(
+	task *engine.Task,
+) (item int, revise func(context.Context, *engine.Task, *engine.Result) (*engine.Result, error)) {
+	switch {
+	case task.CountsDenials():
+		return denialsItem, r.revision.Denials
+	case task.CountsStakes():
+		return stakesItem, r.revision.Stakes
+	}
+	return 0, nil
+}
+
 var errNotRevisable = errors.New("the task is not one of an earlier job")
 
 func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	item, reviseCount := r.countIn(task)
 	switch {
 	case r.revision == nil:
 	case task.IsFirstCensus():
@@ -160,10 +175,10 @@ func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result
 		if earlier.UnmarshalBinary(r.outcomes.disk.Read(censusKey(lastKey(r.earlier)))[0]) == nil {
 			return r.revision.Census(ctx, earlier)
 		}
-	case task.CountsDenials():
+	case reviseCount != nil:
 		earlier := new(engine.Result)
-		if earlier.UnmarshalBinary(r.item(ctx, r.earlier.Phases()-1, denialsItem)) == nil {
-			return r.revision.Denials(ctx, task, earlier)
+		if earlier.UnmarshalBinary(r.item(ctx, r.earlier.Phases()-1, item)) == nil {
+			return reviseCount(ctx, task, earlier)
 		}
 	case task.Repeats(sharesOf(r.seals)):
 		keep := func(key engine.Key, shard int, block []byte) { r.outcomes.disk.Put(key, shard, block) }

@@ -1,6 +1,17 @@
 package engine
 
-import "halvard.example/rollcall/internal/sim/resolver"
+import (
+	"context"
+	"fmt"
+
+	"halvard.example/rollcall/internal/sim/resolver"
+)
+
+// StakesBy returns the largest in words, as some round finds them.
+func (j *Job) StakesBy(ctx context.Context, round func(context.Context, *Task) (*Result, error)) (string, error) {
+	stakes, err := (&Rehearsal{Job: j, Round: round}).largestStakes(ctx)
+	return fmt.Sprint(stakes), err
+}
 
 // SharesRootWith reports whether each of two jobs gains from what the other has learned.
 func (j *Job) SharesRootWith(other *Job) bool { return j.root == other.root }

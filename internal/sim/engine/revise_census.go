@@ -77,10 +77,8 @@ func (r *Revision) Denials(ctx context.Context, task *Task, earlier *Result) (*R
 		parts = append(parts, change)
 		return err
 	})
-	result := &Result{covered: []Range{task.Shards()}, sheets: map[int][]byte{}}
-	for position := 0; err == nil && position < task.shards; position++ {
-		result.sheets[position], err = pack(sumOf(parts))
-		parts = nil
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	return inFirstPosition(task, sumOf(parts))
 }

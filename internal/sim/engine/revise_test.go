@@ -140,6 +140,10 @@ type sideline struct {
 	forecast *holdings.Forecast
 	denials  *engine.Result
 	users    map[resolver.DenialPath]int64
+	stakes   *engine.Result
+	largest  string
+	// recounted is set if the stakes could not be revised.
+	recounted bool
 }
 
 // tallied revises an earlier one, unless the revision is nil.
@@ -153,13 +157,23 @@ func tallied(t *testing.T, job *engine.Job, window keyset.Span, r *engine.Revisi
 		s.forecast = must.Have(r.Holdings(t.Context(), earlier.forecast, shares, window))
 		s.denials = must.Have(r.Denials(t.Context(), task, earlier.denials))
 	}
+	s.largest = must.Have(job.StakesBy(t.Context(), func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		if r != nil {
+			s.stakes, _ = r.Stakes(ctx, task, earlier.stakes)
+		}
+		s.recounted = s.stakes == nil
+		if s.recounted {
+			s.stakes = must.Have(job.Compute(ctx, task, task.Shards(), engine.Options{}))
+		}
+		return s.stakes, nil
+	}))
 	s.users = must.Have(job.DenialUsersIn(s.denials))
 	maps.DeleteFunc(s.users, func(_ resolver.DenialPath, users int64) bool { return users == 0 })
 	return s
 }
 
 func (s *sideline) plain() []string {
-	lines := []string{fmt.Sprint(s.users)}
+	lines := []string{fmt.Sprint(s.users), s.largest}
 	for _, sheet := range s.forecast.Sheets {
 		var table holdings.Table
 		must.Have(0, table.Open(sheet))
@@ -175,7 +189,7 @@ func TestARevisionGivesWhatARoundWould(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
 	const steps = 8
-	var revised uint64
+	var revised, withStakes uint64
 	for seed := *revisionFrom; seed < *revisionFrom+*revisionCases; seed++ {
 		r, ids := rand.New(rand.NewPCG(seed, 43)), []int{20, 60, 20, 60, 300, 2*population.ShardSize - 2}[seed%6]
 		groups := []string{"]", "]", "]", ", {name: homes, count: 5, upstream: r5}]",
@@ -205,13 +219,16 @@ func TestARevisionGivesWhatARoundWould(t *testing.T) {
 				t.Fatalf("case %d differs after update %d:\n%.2000s\n%s", seed, step, rows, got.differenceFrom(want))
 			}
 			last, kept = got, tallied(t, job, window, revision, kept)
+			if !kept.recounted {
+				withStakes++
+			}
 			if diff := cmp.Diff(tallied(t, job, window, nil, nil).plain(), kept.plain()); diff != "" {
 				t.Fatalf("case %d differs after update %d:\n%.2000s\n%.2000s", seed, step, rows, diff)
 			}
 		}
 	}
-	if revised < *revisionCases*steps/2 {
-		t.Errorf("only %d updates were revisions", revised)
+	if revised < *revisionCases*steps/2 || withStakes < revised/2 {
+		t.Errorf("only %d updates were revisions, and %d of them of the stakes too", revised, withStakes)
 	}
 }
 
