@@ -264,6 +264,12 @@ func (w *World) updateBetween(before, after *Row) (update Row, explained bool) {
 	derived := changed&(1<<value.Candidates) != 0 && is.row[value.Candidates] != "" ||
 		is.isCopy() && is.row[value.Updates] == opaque
 	w.addLooks(&update.Row, before, is.row)
+	// Format 2 stored a row that only changed a setting like one that also repeated the keys. Good news is not guessed.
+	seen := w.newLook(event{}, is.row[value.Anchors], is.row[value.Learned])
+	if is.source == Operator && changed&(1<<value.Anchors|1<<value.Learned) == 0 && w.hasNewKey(seen.trusted) &&
+		changed&^(looked|value.Provenance|1<<value.Users|1<<value.Owner) != 0 {
+		update.Row[value.Anchors], update.Row[value.Learned] = "", ""
+	}
 	return update, !derived
 }
 

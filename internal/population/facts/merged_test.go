@@ -117,6 +117,20 @@ func TestABackdatedMergedUpdateLeavesBadNewsAndRivals(t *testing.T) {
 	}
 }
 
+func TestAMergedUpdateOfASettingShowsNoNewKeyAgain(t *testing.T) {
+	w := worldOfTwoKeys()
+	for updates, lastSeen := range map[string]int64{manual: 90 * day, automatic: 50 * day} {
+		versions := []Merged{{}, seenOn(w, 50, manual), seenOn(w, 90, updates)}
+		versions[1].Row.Row[value.Anchors], versions[2].Row.Row[value.Anchors] = w.asAnchors(3), w.asAnchors(3)
+		earlier := value.Join(value.OpRecord, versions[1].Row.Row[value.ObservedAt], w.asAnchors(3), "")
+		versions[2].Row.Row[value.SeenBefore] = value.Join(value.OpList, earlier)
+		got := w.Derive(w.Unmerge(Record{Registered: &versions[2].Row}, versions)).Row
+		if w.date(got[value.ObservedAt]) != lastSeen || got[value.Updates] != updates {
+			t.Errorf("the row is %q", got)
+		}
+	}
+}
+
 func TestAMergedUpdateWithoutKeysIsNoLook(t *testing.T) {
 	w := worldOfTwoKeys()
 	versions := []Merged{seenOn(w, 50, ""), seenOn(w, 90, automatic)} // The second row gave no anchors.
