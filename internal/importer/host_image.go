@@ -119,10 +119,10 @@ func (im *inventoryImport) guessImage(r *host.Resolver, trusted []string, date t
 }
 
 // noteFetched marks a row with a new key in a file that a helper wrote. That key may go with the state, which anybody
-// can later say is lost.
+// can later say is lost. Without a plan, any key may be new.
 func (im *inventoryImport) noteFetched(row *hostRow) {
-	if row.resolver.Fetched && im.Plan != nil && row.given["anchor_refresh"] == "" &&
-		!within(strings.Fields(row.cells["anchors"]), append(im.oldestKeys(), population.OtherKey)) {
+	if row.resolver.Fetched && row.given["anchor_refresh"] == "" && (im.Plan == nil ||
+		!within(strings.Fields(row.cells["anchors"]), append(im.oldestKeys(), population.OtherKey))) {
 		row.cells.assume("anchor_refresh")
 	}
 }

@@ -94,3 +94,23 @@ func TestAHelpersFileIsNotTakenForTheImage(t *testing.T) {
 		}
 	}
 }
+
+func TestAHelpersFileIsMarkedForAnyProgramAndWithoutAPlan(t *testing.T) {
+	const file = "-- a/root.key --\n; autotrust trust anchor file\n;;id: . 1\n. DNSKEY $OLD\n. DNSKEY $NEW\n"
+	for _, config := range []string{
+		"-- a/unbound.conf --\nserver:\n trust-anchor-file: root.key\n",
+		"-- a/kresd.conf --\ntrust_anchors.add_file('root.key', true)\n",
+		"-- a/recursor.conf --\ndnssec=validate\nlua-config-file=recursor.lua\n" +
+			"-- a/recursor.lua --\nreadTrustAnchorsFromFile('root.key')\n",
+	} {
+		folder, _ := unpack(t, config+file)
+		hosts, with := must.Have(importer.HostsIn(folder)), optionsFor(rolloverPlan(t))
+		without := with
+		without.Plan = nil
+		for _, options := range []importer.InventoryOptions{with, without} {
+			if rows := string(must.Have(importer.ReadHosts(hosts, options)).CSV()); !strings.Contains(rows, "anchor_refresh") {
+				t.Errorf("%swith a plan %t gives %s", config, options.Plan != nil, rows)
+			}
+		}
+	}
+}

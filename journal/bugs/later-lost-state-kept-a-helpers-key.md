@@ -12,4 +12,6 @@
 
 **Cost.** Such a row has no candidates, so it is `unknown` before the switch too. Rows that an earlier release imported lack the mark, until they are imported again.
 
-**Tests.** `TestAHelpersFileIsInDoubtWheneverTheStateIsSaidToBeLost`, `TestAHelpersFileIsNotTakenForTheImage`.
+**Afterwards.** Two ways still validated on the real program: a Knot that only reads such a file, and any import without `--plan`. Every reader of a file of fixed anchors now marks it in one place, and without a plan any key may be new.
+
+**Tests.** `TestAHelpersFileIsMarkedForAnyProgramAndWithoutAPlan`, `TestAHelpersFileIsInDoubtWheneverTheStateIsSaidToBeLost`, `TestAHelpersFileIsNotTakenForTheImage`.

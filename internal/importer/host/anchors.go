@@ -108,10 +108,13 @@ func (r *resolverDraft) trustRecord(s setting, record string) {
 
 // trustFile adds the static anchors in the file that a setting names.
 func (r *resolverDraft) trustFile(s setting) {
-	r.anchorFiles(s, noWildcards, func(file source) {
-		r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0)))
-		r.Fetched = r.Fetched || unboundState.matches(file.text)
-	})
+	r.anchorFiles(s, noWildcards, func(file source) { r.trustStatic(s, file, r.scan(file.text, file.name, 0)) })
+}
+
+// trustStatic adds some keys of such a file, which the program only reads.
+func (r *resolverDraft) trustStatic(s setting, file source, keys []dnskey.Key) {
+	r.trust(keys, staticUpdates(s.arg(0)))
+	r.Fetched = r.Fetched || unboundState.matches(file.text)
 }
 
 func staticUpdates(onHost string) string {

@@ -221,7 +221,7 @@ func (k *knotDraft) addFile(s setting, readOnly bool) {
 		}
 		k.forgetAnchors()
 		if readOnly {
-			k.trust(k.trustedOf(keys, file), staticUpdates(s.arg(0)))
+			k.trustStatic(s, file, k.trustedOf(keys, file))
 		} else {
 			k.track(file)
 		}
