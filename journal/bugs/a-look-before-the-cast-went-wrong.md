@@ -12,4 +12,4 @@ The lottery with the most load looks for a calm before it is cast ([one pass](..
 
 A wrong guess: that a play which has dropped nothing must be a new one.
 
-**Tests.** `TestAPlayPassesOverCalms`, and `TestTheMostLoadIsCastOnlyIfACloserLookLeavesItShort`, whose last case hangs without the third fix. The first fault has no test of its own.
+**Tests.** `TestAPlayPassesOverCalms`, and `TestTheMostLoadIsCastOnlyIfACloserLookLeavesItShort`, whose case of two phases hangs without the third fix, and whose last fails without the first.

@@ -22,6 +22,7 @@ func TestTheMostLoadIsCastOnlyIfACloserLookLeavesItShort(t *testing.T) {
     count: 2000
     updates: opaque
     candidates: [{software: unbound}, {software: unbound, updates: manual, clock_offset: 90d}]`)))
+	site := ""
 	rehearse := func(capacity int64, calendar string) (p report.Phase, casts int) {
 		job := newJob(t, must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, `
 start: 2030-01-01
@@ -30,7 +31,7 @@ zone: {dnskey_ttl: 1d, signature_validity: 21d, resign_every: 10d, zsk: {algorit
 keys: {K1: {algorithm: ED25519}}
 initial: {publish: [K1], sign: [K1]}
 limits: {users_failing: 50%%, peak: 100%%}
-sites: [{name: a, udp_per_second: %d}]`, calendar, capacity))), pop, 1)
+sites: [{name: a, udp_per_second: %d%s}]`, calendar, capacity, site))), pop, 1)
 		rehearsal := engine.Rehearsal{
 			Job: job,
 			Cast: func(casting engine.Casting) engine.Company {
@@ -61,5 +62,10 @@ sites: [{name: a, udp_per_second: %d}]`, calendar, capacity))), pop, 1)
 	const twoPhases = "end: 260d\nsteps: [{id: later, at: 1d}]"
 	if p, casts := rehearse(withMargin*22/100, twoPhases); casts != 1 || p.Decision != report.Go {
 		t.Errorf("short by any margin: %s after %d casts", p.Decision, casts)
+	}
+	// A look knows nothing of the connections that are open as the play begins, so it must not spare this cast.
+	site = ", tcp_connections: 30"
+	if p, casts := rehearse(withMargin-2, "end: 2d"); casts == 0 {
+		t.Errorf("with a limit on connections: %s without a cast, with %+v", p.Decision, p.Played)
 	}
 }
