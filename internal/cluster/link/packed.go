@@ -4,7 +4,6 @@ import (
 	"encoding"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -16,10 +15,15 @@ import (
 
 var unpacker = must.Have(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(1<<31)))
 
-var packers = sync.Pool{New: func() any {
-	return must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<16),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true)))
-}}
+var packer = newPacker()
+
+func newPacker() *zstd.Encoder {
+	const atOnce = 4
+	p := must.Have(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<16),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(atOnce), zstd.WithLowerEncoderMem(true)))
+	p.EncodeAll([]byte{0}, nil) // Its first use makes a channel, which must not belong to the bubble of one test.
+	return p
+}
 
 // The first byte says whether the rest is compressed.
 const plain, compressed = 0, 1
@@ -31,8 +35,6 @@ func Pack(value encoding.BinaryMarshaler) ([]byte, error) {
 	if len(data) < worthCompressing {
 		return append([]byte{plain}, data...), err
 	}
-	packer, _ := packers.Get().(*zstd.Encoder)
-	defer packers.Put(packer)
 	return packer.EncodeAll(data, []byte{compressed}), err
 }
 
