@@ -3,7 +3,6 @@ package play
 import (
 	"unsafe"
 
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
@@ -22,121 +21,56 @@ type block struct {
 	floods, rise load.Traffic
 	// total is about the sum of its tries.
 	total load.Rate
-	// Only the seconds in tried have tries, and only those in stepped have steps. The others are never read, so a page
-	// costs little if it has few. The steps of a second change its floods, and those of all later ones.
-	tried, stepped load.Seconds
+	// The steps of a second change its floods, and those of all later ones.
+	tries, steps table
 	// losing holds the seconds in which any query is dropped or refused, and dropping those in which any is dropped.
 	losing, dropping load.Seconds
-	// tries holds those of each way. Most ways never have any, and share noTries.
-	tries [load.OverBoth]*cells
-	// steps is in no order. stepAt has the place of each second's.
-	steps  []load.Traffic
-	stepAt [load.PageSeconds]uint16
 }
 
-// cells holds the tries in each second of a page.
-type cells [load.PageSeconds]load.Rate
-
-var noTries cells
-
-// mostInBlock is the bytes of one that has tries of every way, and steps in every second.
+// mostInBlock is the bytes of one that has tries and floods of every way.
 const mostInBlock = int64(unsafe.Sizeof(block{}) + 2*unsafe.Sizeof([load.OverBoth]cells{}))
-
-func newBlock() *block { return &block{tries: [...]*cells{&noTries, &noTries, &noTries}} }
 
 // open empties a block for the rest of a second's page.
 func (b *block) open(site int, from int64) {
 	b.site, b.zero = site, from&-load.PageSeconds
 	b.corrected, b.untouched = from, from
-	b.total, b.steps = 0, b.steps[:0]
+	b.total = 0
 	b.floods, b.rise = load.Traffic{}, load.Traffic{}
-	b.clearTries(0)
-	b.stepped = load.Seconds{}
+	b.tries.clear(0)
+	b.steps.clear(0)
 	b.losing, b.dropping = load.Seconds{}, load.Seconds{}
-}
-
-// clearTries does so from one of its seconds on.
-func (b *block) clearTries(from int64) {
-	for at := b.tried.First(from, load.PageSeconds); at < load.PageSeconds; {
-		end := at | 63 + 1
-		for _, tries := range b.tries {
-			if tries != &noTries {
-				clear(tries[at:end])
-			}
-		}
-		at = b.tried.First(end, load.PageSeconds)
-	}
-	b.tried.Clear(from, load.PageSeconds)
 }
 
 func (b *block) partOf(span keyset.Span) keyset.Span {
 	return keyset.Span{From: max(span.From, b.zero), To: min(span.To, b.zero+load.PageSeconds)}
 }
 
-// cellsOf returns those of a way, which are about to change.
-func (b *block) cellsOf(way load.Way) *cells {
-	if b.tries[way-1] == &noTries {
-		b.tries[way-1] = &memory.Fresh[cells](1)[0]
-	}
-	return b.tries[way-1]
-}
-
-func (b *block) triesAt(at int64) load.Traffic {
-	return load.Traffic{b.tries[0][at], b.tries[1][at], b.tries[2][at]}
-}
-
 func (b *block) addTry(p troupe.Point) {
 	at := int64(p.At) & (load.PageSeconds - 1)
 	b.corrected, b.total = min(b.corrected, int64(p.At)), b.total+p.Amount
-	b.cellsOf(p.Way())[at] += p.Amount
-	b.tried.Add(at)
+	b.tries.of(p.Way())[at] += p.Amount
+	b.tries.used.Add(at)
 }
 
-// add takes the first of some points, and any tries that follow it with the same figure and page. It returns the rest.
+// add takes the first of some points, and those that follow it and are beside it. It returns the rest.
 func (b *block) add(points []troupe.Point) []troupe.Point {
-	first := points[0]
-	if first.IsFlood() {
-		b.addFlood(first)
-		return points[1:]
+	own, total := &b.tries, &b.total
+	var later int64
+	if points[0].IsFlood() {
+		own, total = &b.steps, &b.rise[points[0].Way()-1]
 	}
-	tries := b.cellsOf(first.Way())
-	least, total := first.At, b.total
-	for ; len(points) > 0 && points[0].IsBeside(first); points = points[1:] {
-		p := &points[0]
-		at := int64(p.At) & (load.PageSeconds - 1)
-		least, total = min(least, p.At), total+p.Amount
-		tries[at] += p.Amount
-		b.tried.Add(at)
+	if points[0].IsEbb() {
+		later = 1
 	}
-	b.corrected, b.total = min(b.corrected, int64(least)), total
-	return points
-}
-
-func (b *block) addFlood(p troupe.Point) {
-	at := int64(p.At) & (load.PageSeconds - 1)
-	b.corrected = min(b.corrected, int64(p.At))
-	b.rise[p.Way()-1] += p.Amount
-	if p.IsEbb() {
-		at++
-	}
-	if at < load.PageSeconds {
-		b.stepsOf(at)[p.Way()-1] += p.Amount
-	}
-}
-
-// stepsOf returns a second's, which are about to change.
-func (b *block) stepsOf(at int64) *load.Traffic {
-	if !b.stepped.Has(at) {
-		b.stepped.Add(at)
-		b.stepAt[at], b.steps = uint16(len(b.steps)), append(b.steps, load.Traffic{})
-	}
-	return &b.steps[b.stepAt[at]]
+	count, sum, earliest := own.add(points, later)
+	b.corrected, *total = min(b.corrected, int64(earliest)), *total+sum
+	return points[count:]
 }
 
 // floodsBefore returns those of the second before one of its own, given those before the page.
 func (b *block) floodsBefore(at int64, floods load.Traffic) load.Traffic {
-	for earlier := range b.stepped.Each(0, at) {
-		floods.Add(b.steps[b.stepAt[earlier]])
+	for earlier := range b.steps.used.Each(0, at) {
+		b.steps.addTo(&floods, earlier)
 	}
 	return floods
 }
@@ -144,13 +78,15 @@ func (b *block) floodsBefore(at int64, floods load.Traffic) load.Traffic {
 // forget leaves it without any load from a second on, given the floods that the troupes had told of before the page.
 func (b *block) forget(from int64, before load.Traffic) {
 	at := from - b.zero
-	b.clearTries(at)
-	for later := range b.stepped.Each(at, load.PageSeconds) {
-		*b.stepsOf(later) = load.Traffic{}
-	}
+	b.tries.clear(at)
+	b.steps.clear(at)
 	b.corrected, b.total = min(b.corrected, from), 0
 	for way, floods := range b.floodsBefore(at, before) {
-		b.rise[way], b.stepsOf(at)[way] = -before[way], -floods
+		b.rise[way] = -before[way]
+		if floods != 0 {
+			b.steps.of(load.Way(way + 1))[at] = -floods
+			b.steps.used.Add(at)
+		}
 	}
 }
 
@@ -166,7 +102,7 @@ func (b *block) correct(shares *load.Shares, until int64) {
 		b.drafts[transport].Begin(shares.Page(b.site, transport, b.zero>>load.PageBits), from)
 	}
 	var last served
-	for e := range b.excesses(shares.Schedule, span, &b.tried, true) {
+	for e := range b.excesses(shares.Schedule, span, &b.tries.used, true) {
 		udp, tcp := e.site.ServeEach(&e.Offered)
 		if udp&tcp == load.All && e.site.RefusesAny(&e.Offered) {
 			b.losing.Fill(e.from, e.to)
@@ -207,8 +143,9 @@ func (b *block) events(span keyset.Span) int64 {
 	const calmPerEvent = 3
 	from, to := span.From-b.zero, span.To-b.zero
 	events := b.dropping.Count(from, to)
-	for at := range b.tried.Each(max(from, b.dropping.First(0, to)), to) {
-		tries := (b.tries[0][at] + b.tries[1][at] + b.tries[2][at]).Whole()
+	for at := range b.tries.used.Each(max(from, b.dropping.First(0, to)), to) {
+		udp, tcp, both := b.tries.at(at)
+		tries := (udp + tcp + both).Whole()
 		if !b.dropping.Has(at) {
 			tries /= calmPerEvent
 		}

@@ -27,12 +27,8 @@ func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seco
 			regime := s.RegimeAt(b.zero + e.to)
 			e.site = &regime.Sites[b.site]
 			for end := min(regime.To, span.To) - b.zero; e.to < end; {
-				if b.stepped.Has(e.to) {
-					for way, step := range &b.steps[b.stepAt[e.to]] {
-						e.Floods[way] += step
-					}
-				}
-				if !b.yieldEven(&e, b.stepped.First(e.to+1, end), suspects, yield) {
+				b.steps.addTo(&e.Floods, e.to)
+				if !b.yieldEven(&e, b.steps.used.First(e.to+1, end), suspects, yield) {
 					return
 				}
 			}
@@ -44,14 +40,15 @@ func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seco
 func (b *block) yieldEven(e *excess, end int64, suspects *load.Seconds, yield func(*excess) bool) bool {
 	udp, tcp, fit := e.site.RoomBeside(&e.Floods)
 	if !fit && !e.rough {
-		udp, suspects = math.MinInt64, &b.tried
+		udp, suspects = math.MinInt64, &b.tries.used
 	}
 	for e.to < end {
 		e.from, e.to = e.to, b.firstOver(udp, tcp, e.to, end, suspects)
 		switch {
 		case e.to == e.from:
-			e.Tries = b.triesAt(e.from)
-			for e.to++; e.to < end && b.triesAt(e.to) == e.Tries; {
+			e.Tries = load.Traffic{}
+			b.tries.addTo(&e.Tries, e.from)
+			for e.to++; e.to < end && b.hasTries(e.to, &e.Tries); {
 				e.to++
 			}
 		case fit:
@@ -66,14 +63,17 @@ func (b *block) yieldEven(e *excess, end int64, suspects *load.Seconds, yield fu
 	return true
 }
 
+func (b *block) hasTries(second int64, tries *load.Traffic) bool {
+	udp, tcp, both := b.tries.at(second)
+	return (udp^tries[load.OverUDP-1])|(tcp^tries[load.OverTCP-1])|(both^tries[load.OverBoth-1]) == 0
+}
+
 // firstOver returns the first suspect, from one second up to an end, that has more tries than some room. Or the end.
 func (b *block) firstOver(udp, tcp load.Rate, at, end int64, suspects *load.Seconds) int64 {
-	overUDP, overTCP := b.tries[load.OverUDP-1], b.tries[load.OverTCP-1]
-	overBoth := b.tries[load.OverBoth-1]
 	for ; at < end; at = at | 63 + 1 {
 		for rest := suspects[at>>6] >> (at & 63) &^ (^uint64(0) << (end - at)); rest != 0; rest &= rest - 1 {
-			second := (at + int64(bits.TrailingZeros64(rest))) & (load.PageSeconds - 1)
-			if both := overBoth[second]; overUDP[second]+both > udp || overTCP[second]+both > tcp {
+			second := at + int64(bits.TrailingZeros64(rest))
+			if overUDP, overTCP, both := b.tries.at(second); overUDP+both > udp || overTCP+both > tcp {
 				return second
 			}
 		}

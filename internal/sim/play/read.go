@@ -44,7 +44,7 @@ func (s *site) read(span keyset.Span) {
 func (s *site) extract(x *extract, b *block, span keyset.Span) {
 	const floodsPerTry = 4
 	served, all := x.served[:0], storms(x.storms[:0])
-	suspects := b.tried
+	suspects := b.tries.used
 	suspects.Meet(&b.losing)
 	rough := s.WithoutFigures && s.dropped
 	for e := range b.excesses(s.Schedule, span, &suspects, rough) {

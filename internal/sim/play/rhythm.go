@@ -36,17 +36,15 @@ func (r *rhythm) add(second int64, amount load.Rate) {
 		r.phases[phase>>load.PageBits] = new(row)
 	}
 	part, at := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
-	if part.tries[at] == 0 {
-		part.sounding.Add(at)
-		r.sounding++
-	}
-	part.tries[at] += amount
-	r.total += amount
-	if part.tries[at] == 0 {
-		part.sounding.Remove(at)
-		r.sounding--
-	}
+	was := part.tries[at]
+	part.tries[at], r.total = was+amount, r.total+amount
+	// Nothing branches on the cell, so the waits for several overlap.
+	change := isAny(was+amount) - isAny(was)
+	part.sounding[at>>6] ^= uint64(change&1) << (at & 63)
+	r.sounding += change
 }
+
+func isAny(tries load.Rate) int64 { return int64(uint64(tries|-tries) >> 63) }
 
 // sound adds its tries to a block.
 func (r *rhythm) sound(b *block) {
@@ -55,9 +53,9 @@ func (r *rhythm) sound(b *block) {
 	if r.sounding == 0 {
 		return
 	}
-	cells, dense := b.cellsOf(r.way), oneIn*r.sounding > r.period
+	cells, dense := b.tries.of(r.way), oneIn*r.sounding > r.period
 	if dense {
-		b.tried.Fill(0, load.PageSeconds)
+		b.tries.used.Fill(0, load.PageSeconds)
 	}
 	for at, phase := int64(0), r.phaseOf(b.zero); at < load.PageSeconds; {
 		part, from := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
@@ -72,7 +70,7 @@ func (r *rhythm) sound(b *block) {
 		default:
 			for i := range part.sounding.Each(from, from+length) {
 				cells[at+i-from] += part.tries[i]
-				b.tried.Add(at + i - from)
+				b.tries.used.Add(at + i - from)
 			}
 		}
 		at, phase = at+length, (phase+length)%r.period

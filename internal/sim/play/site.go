@@ -242,7 +242,7 @@ func (s *site) newBlock(number int64) (b *block) {
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
 	} else {
-		b = newBlock()
+		b = &block{tries: newTable(), steps: newTable()}
 	}
 	b.open(s.number, max(number<<load.PageBits, s.frontier))
 	s.blocks++
