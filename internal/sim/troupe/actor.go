@@ -20,14 +20,17 @@ type actor struct {
 	// These number its own in its part's lists, or are zero: a pointer would have the collector go through every actor.
 	// None is saved while it is quick to play it from the origin or from a runner. For middle, see runners.
 	saved, middle int32
-	// reach is how many entries it next logs beyond those that it must.
-	reach, plays int32
-	// stumbles counts the latest times in a row that a runner could not go on for it.
-	stumbles int32
 	// middleAt is the finalAt of the middle, if it has one.
 	middleAt  int32
 	hasMiddle bool
+	// reach is how many entries it next logs beyond those that it must.
+	reach, plays uint8
+	// stumbles counts the latest times in a row that a runner could not go on for it.
+	stumbles uint8
 }
+
+// oneMore adds to a count, unless that is the most.
+func oneMore(count uint8) uint8 { return max(count+1, count) }
 
 // A part is the actors of one thread.
 type part struct {
@@ -35,17 +38,18 @@ type part struct {
 	actors []actor
 	// runners is nil if there is no room for them, and nobody then stands in for each.
 	// If folded is not nil, it holds only those of the actor at hand.
-	runners      []runners
-	folded       *folded
-	nobody       runners
-	spareRunners []*fastforward.Runner
-	middles      []*fastforward.Runner
-	checkpoints  []*fastforward.Checkpoint
+	runners     []runners
+	folded      *folded
+	nobody      runners
+	middles     pile[fastforward.Runner]
+	checkpoints []*fastforward.Checkpoint
 	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
 	// which it was played again, and when it needs its next turn. A version is the round that began the log.
 	keys                []draw.Key
 	versions            []uint32
 	flippedAt, horizons []int32
+	// editions counts each one's logs.
+	editions []uint16
 	// voided is the latest version, and nowhere a place whose version no ticket has.
 	voided  uint32
 	nowhere int32
@@ -70,7 +74,7 @@ type part struct {
 	script
 	rack
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
-	picked       [pickedAtOnce]int32
+	picked       [inRoll]int32
 	newlyWatched []uint64
 	// leaves holds the shares of each lane in the page that is being checked.
 	leaves [mostLanes]load.Leaf
@@ -104,8 +108,6 @@ type part struct {
 	fetched int32
 }
 
-const pickedAtOnce = 1 << 10
-
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much,
 // but where no drop is in sight, nothing is lost by more.
 const (
@@ -135,13 +137,14 @@ func (t *Troupe) runnerBytes() int64 {
 const wholeRunners = int64(unsafe.Sizeof(runners{}))
 
 func newPart(t *Troupe, actors, peers int) *part {
-	const bytesPerReach = 4 * int64(unsafe.Sizeof(line{})) // with its copies, and its lists' spare room
+	const bytesPerReach = 2 * entryBytes
 	half := (t.Room - t.runnerBytes()*int64(t.count)) / 2
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
 		Troupe: t, actors: make([]actor, 0, actors),
 		keys: make([]draw.Key, 0, actors), versions: memory.Fresh[uint32](actors + 1), nowhere: int32(actors),
-		script:    script{going: make([][]line, len(t.Root.Sites))},
+		script:    script{going: make([]pile[line], len(t.Root.Sites)), weeded: make([]int, len(t.Root.Sites))},
+		editions:  memory.Fresh[uint16](actors),
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make([]uint8, actors+1),
@@ -157,7 +160,6 @@ func newPart(t *Troupe, actors, peers int) *part {
 	} else if bytes > 0 {
 		p.runners, p.folded = make([]runners, 1), newFolded(actors, bytes)
 	}
-	p.frugal = p.isTight()
 	p.log.Grown, p.log.Flooded = p.grown, p.flooded
 	return p
 }
@@ -173,6 +175,7 @@ func (p *part) begin(ctx context.Context) {
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = p.cue.NoFindings(), p.played[:0]
 	p.ahead, p.ration = p.cue.Ahead, min(p.cue.Ration, p.each)*(len(p.actors)+spareRations/p.peers)
+	p.outbox.empty()
 	if p.voided == p.round-1 {
 		clear(p.replaced)
 	}
@@ -183,6 +186,9 @@ func (p *part) begin(ctx context.Context) {
 	p.pass(p.cue.Frontier)
 	if p.round%(1<<(versionBits-1)) == 0 { // No void ticket may last until its stamp comes round again.
 		p.siftAll()
+	}
+	if p.round%(1<<(editionBits-1)) == 0 { // Nor may a line.
+		p.weedAll()
 	}
 	for site := range p.bounds {
 		p.bounds[site].pass(p.cue.Frontier)
@@ -195,7 +201,8 @@ func (p *part) tellAgain() {
 	for s := range p.all {
 		s.told = 0
 	}
-	for _, l := range p.told.lines {
+	for i := range p.told.lines.len() {
+		l := p.told.lines.at(i)
 		if l.place < 0 {
 			continue
 		}
@@ -212,9 +219,9 @@ func (p *part) hasMuchToDo() bool {
 	if cue.Afresh || p.bounds[0].until < cue.Ahead {
 		return true
 	}
-	for site, lines := range p.going {
+	for site := range p.going {
 		if p.hasNews(site) {
-			work += len(lines)
+			work += p.going[site].len()
 		}
 	}
 	for _, horizon := range p.soonest {

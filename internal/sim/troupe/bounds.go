@@ -2,7 +2,7 @@ package troupe
 
 import (
 	"math"
-	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
@@ -34,8 +34,7 @@ type bounds struct {
 	first int64
 	pages []bounded
 	// room is the whole of the list that they are a part of.
-	room       []bounded
-	spareFolds []*fold
+	room []bounded
 	// flowing is the sum of the steps before those.
 	flowing lanes
 	// grown is set if anything has been added since the pages before toldUntil were told.
@@ -58,32 +57,30 @@ type bounded struct {
 	tickets [load.OverBoth]*fold
 }
 
-// A fold holds some tickets of a page, by the last bits of their second. Its peak is wrong while it is stale.
+// A fold holds some tickets of a page, by the last bits of their second.
 type fold struct {
-	stale bool
 	peak  load.Rate
 	cells [load.FoldedCells]load.Rate
 }
+
+var spareFolds = sync.Pool{New: func() any { return new(fold) }}
 
 func (f *fold) most() load.Rate {
 	if f == nil {
 		return 0
 	}
-	if f.stale {
-		f.stale, f.peak = false, slices.Max(f.cells[:])
-	}
 	return f.peak
 }
 
-// foldOf returns the cells for the tickets of some way in a second's page, which are about to change.
-func (b *bounds) foldOf(at int64, way load.Way) *[load.FoldedCells]load.Rate {
+// foldOf returns that for the tickets of some way in a second's page, which are about to change.
+func (b *bounds) foldOf(at int64, way load.Way) *fold {
 	f := &b.pages[pageOf(at)-b.first].tickets[way-1]
 	if *f == nil {
-		*f = takeSpare(&b.spareFolds, 0)
+		*f, _ = spareFolds.Get().(*fold)
 		**f = fold{}
 	}
-	(*f).stale, b.grown = true, true
-	return &(*f).cells
+	b.grown = true
+	return *f
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }
@@ -96,7 +93,7 @@ func (b *bounds) pass(frontier int64) {
 		}
 		for _, f := range b.pages[0].tickets {
 			if f != nil {
-				b.spareFolds = append(b.spareFolds, f)
+				spareFolds.Put(f)
 			}
 		}
 		b.pages = b.pages[1:]
@@ -138,7 +135,7 @@ func (p *part) bound() error {
 	const worthRecounting = 8
 	for site := range p.bounds {
 		b := &p.bounds[site]
-		if b.until <= p.cue.Frontier || worthRecounting*b.added > max(len(p.going[site]), b.effort) {
+		if b.until <= p.cue.Frontier || worthRecounting*b.added > max(p.going[site].len(), b.effort) {
 			b.forget(p.cue.Frontier)
 		}
 		if b.until < p.cue.Ahead {
@@ -199,13 +196,18 @@ func (p *part) count(site int) error {
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
 	}
-	p.weed(&p.going[site])
-	p.found.Counted += len(p.going[site])
-	for i := range p.going[site] {
-		if l := &p.going[site][i]; l.Period == load.Flowing {
-			b.raise(&l.Tries, span)
+	going := &p.going[site]
+	going.sift(func(lines []line) int {
+		kept := p.weed(lines)
+		for i := range lines[:kept] {
+			if l := &lines[i]; l.Period == load.Flowing {
+				b.raise(&l.Tries, span)
+			}
 		}
-	}
+		return kept
+	}, &spareLines)
+	p.weeded[site] = going.len()
+	p.found.Counted += going.len()
 	const beforeAnotherTry = 8
 	if b.exactCounts == 0 {
 		tight, err := p.countTiles(site, span, false)
@@ -223,14 +225,17 @@ func (p *part) count(site int) error {
 // that are so far apart, and each quick series as if it lasted throughout. It reports whether so many tries
 // have taken so much of the part's share of the site that it is worth being exact.
 func (p *part) countTiles(site int, span keyset.Span, exact bool) (tight bool, _ error) {
-	b := &p.bounds[site]
+	b, going := &p.bounds[site], &p.going[site]
 	var all int64
 	var most lanes
 	for tile := (keyset.Span{To: span.From}); tile.To < span.To; {
-		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, !exact, len(p.going[site]))
-		for i := range p.going[site] {
-			if l := &p.going[site][i]; l.Period != load.Flowing && (exact || !p.dials.add(&l.Tries, tile)) {
-				p.counter.Add(&l.Tries)
+		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, !exact, going.len())
+		for number := range going.pieces {
+			lines := going.piece(number)
+			for i := range lines {
+				if l := &lines[i]; l.Period != load.Flowing && (exact || !p.dials.add(&l.Tries, tile)) {
+					p.counter.Add(&l.Tries)
+				}
 			}
 		}
 		p.counter.End()

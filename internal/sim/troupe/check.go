@@ -82,37 +82,35 @@ func (p *part) findFlips(s *slot, zero int64, doubts *spots) {
 	}
 	clear(p.leaves[:len(p.bounds)<<siteShift])
 	p.found.Scanned += int(s.count)
-	for from := 0; from < int(s.count); from += len(p.picked) {
-		count := doubts.pick(s.stubs[:min(from+len(p.picked), int(s.count))], from, &p.picked)
-		for _, i := range p.picked[:p.keepUnsure(s, zero, count)] {
-			t, own := &s.tickets[i], s.stubs[i]
-			if !t.Has(p.leaves[uint8(t.lane())].Share(own.second())) && !p.isVoid(s, int(i)) {
+	for r := range s.between(0, s.count) {
+		for _, i := range p.picked[:p.keepUnsure(r.tickets, zero, doubts.pick(r.stubs, &p.picked))] {
+			t, own := &r.tickets[i], r.stubs[i]
+			if !t.Has(p.leaves[uint8(t.lane())].Share(own.second())) && !t.isVoid(p.versions[own.place()]) {
 				p.flipped = append(p.flipped, flip{own.place(), int32(zero + own.second())})
 			}
 		}
 	}
 }
 
-// pick lists the places of the stubs that it has, from some place on, and returns their number.
-func (s *spots) pick(stubs []stub, from int, picked *[pickedAtOnce]int32) (count int) {
-	for i := max(from, 0); i < len(stubs); i++ {
-		picked[uint(count)%pickedAtOnce] = int32(i)
-		count += s.count(stubs[i])
+// pick lists the places of the stubs that it has, and returns their number.
+func (s *spots) pick(stubs []stub, picked *[inRoll]int32) (count int) {
+	for i, own := range stubs {
+		picked[uint(count)%inRoll] = int32(i)
+		count += s.count(own)
 	}
 	return count
 }
 
 // keepUnsure leaves those of so many picked tickets that do not hold with every share of their lane in the page.
 // It returns their number. Little branches on a ticket, so the waits for those overlap.
-func (p *part) keepUnsure(s *slot, zero int64, count int) (kept int) {
-	tickets := s.tickets
+func (p *part) keepUnsure(tickets []ticket, zero int64, count int) (kept int) {
 	for _, i := range p.picked[:count] {
 		t := &tickets[i]
 		leaf := &p.leaves[uint8(t.lane())]
 		if leaf.Most == 0 {
 			*leaf = p.shares.LeafOf(int(t.lane().Site()), t.lane().Way(), zero)
 		}
-		p.picked[uint(kept)%pickedAtOnce] = i
+		p.picked[uint(kept)%inRoll] = i
 		kept += oneIf(leaf.Least < t.Least) | oneIf(leaf.Most > t.Most)
 	}
 	return kept

@@ -1,12 +1,11 @@
 package troupe
 
 import (
-	"slices"
 	"unsafe"
 )
 
 // Two rules bound what a troupe holds. Its ration limits the entries that stand, and a part that holds more than those
-// should take gives back the room of all others: the void ones, those that are over, and its lists' spare room.
+// should take gives back the room of all others: the void ones, and those that are over.
 
 // MostRation is the ration of a troupe with ample room. A round at the usual pace takes a quarter of it or less.
 const MostRation = 16
@@ -35,12 +34,20 @@ func (p *part) mayHold() int64 {
 	return (basic+p.roomEach())*int64(len(p.actors)) + slack
 }
 
-// growth returns how many more a full list gets room for.
-func (p *part) growth(length int) int {
+// leeway returns by how much a list may grow before it is weeded again.
+func (p *part) leeway(length int) int {
 	if p.isTight() {
 		return length / 4
 	}
 	return length
+}
+
+// growth returns how many more tickets a full slot gets room for.
+func (p *part) growth(length int) int {
+	if p.isTight() {
+		return 1
+	}
+	return 3*length + 2*leastInRoll
 }
 
 // endOfRation returns the second from which the log has more draws than its actor's ration, before Ahead and after.
@@ -60,9 +67,9 @@ func (p *part) endOfRation() int64 {
 
 // held returns the bytes of the part's lines and tickets.
 func (p *part) held() int64 {
-	lines := p.quires*inQuire + cap(p.told.lines)
-	for _, going := range p.going {
-		lines += cap(going)
+	lines := p.postponed + p.told.lines.len()
+	for site := range p.going {
+		lines += p.going[site].len()
 	}
 	const lineBytes, ticketBytes = unsafe.Sizeof(line{}), unsafe.Sizeof(ticket{}) + unsafe.Sizeof(stub(0))
 	return int64(lines)*int64(lineBytes) + int64(p.ticketRoom)*int64(ticketBytes)
@@ -75,50 +82,8 @@ func (p *part) keepToRoom() {
 	if held <= max(p.mayHold(), p.tidied+p.tidied/5) {
 		return
 	}
-	p.tidyRack()
-	p.tidyScript()
-	p.told.weed(p.cue.Frontier)
-	p.told.lines = fitted(p.told.lines)
+	p.siftAll()
+	p.weedAll()
+	p.weedTold()
 	p.tidied = p.held()
-}
-
-func (p *part) tidyRack() {
-	p.spareRolls, p.ticketRoom = [len(p.spareRolls)][]roll{}, 0
-	for s, zero := range p.all {
-		p.sift(s, zero)
-		if room := roomFor(int(s.count)); room < len(s.stubs) {
-			s.moveTo(newRoll(room))
-		}
-		p.ticketRoom += len(s.stubs)
-	}
-}
-
-func (p *part) tidyScript() {
-	for site := range p.going {
-		p.weed(&p.going[site])
-		p.going[site] = fitted(p.going[site])
-	}
-	chapters := p.chapters
-	p.chapters, p.spareQuires = nil, nil
-	p.quires = 0
-	for i := range chapters {
-		p.eachStanding(&chapters[i], p.postpone)
-		chapters[i] = chapter{}
-	}
-}
-
-// fitted returns a list without much spare room.
-func fitted[T any](list []T) []T {
-	if cap(list) <= len(list)+len(list)/4 {
-		return list
-	}
-	return withRoom(slices.Clip(list), len(list)/8+1)
-}
-
-// withRoom is slices.Grow, which may double a list however little is asked for.
-func withRoom[T any](list []T, more int) []T {
-	if len(list)+more <= cap(list) {
-		return list
-	}
-	return append(make([]T, 0, len(list)+more+more/4), list...)
 }

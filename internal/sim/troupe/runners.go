@@ -19,7 +19,7 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 	}
 	a, u := &p.actors[place], p.runnersOf(place)
 	if a.hasMiddle && p.isPast(a.middleAt) {
-		u.base = *p.middles[a.middle-1]
+		u.base = *p.middleOf(a)
 		a.dropMiddle()
 	}
 	if again {
@@ -32,7 +32,7 @@ func (p *part) ready(place int32, again bool) (from int64, ok bool) {
 		u.base = u.head
 		a.dropMiddle()
 	case a.middle != 0 && !a.hasMiddle:
-		*p.middles[a.middle-1] = u.head
+		*p.middleOf(a) = u.head
 		a.hasMiddle, a.middleAt = true, finalAt(&u.head)
 	}
 	return max(u.head.Next(), p.cue.Frontier), true
@@ -47,8 +47,8 @@ func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
 	if u.base.Next() < from {
 		p.player.RunOn(&u.base, from, nil, 0)
 		if a.middle == 0 && p.afford(unsafe.Sizeof(fastforward.Runner{}), 0) {
-			p.middles = append(p.middles, takeSpare(&p.spareRunners, len(p.actors)/16))
-			a.middle = int32(len(p.middles))
+			p.middles.push(&spareRunners)
+			a.middle = int32(p.middles.len())
 		}
 	}
 	a.dropMiddle()
@@ -60,6 +60,8 @@ func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
 func finalAt(u *fastforward.Runner) int32 { return u.Last + int32(u.LongestFetch()) }
 
 func (p *part) isPast(second int32) bool { return int64(second) < p.cue.Frontier }
+
+func (p *part) middleOf(a *actor) *fastforward.Runner { return p.middles.at(int(a.middle - 1)) }
 
 func (a *actor) dropMiddle() { a.hasMiddle = false }
 

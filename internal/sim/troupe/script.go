@@ -5,21 +5,35 @@ import (
 	"math/bits"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 )
 
 // Most actors log weeks ahead, and going through all their logs for each day would be all waiting for memory. So what
 // they send is kept by the time at which it begins, and read once, as the cue's Horizon comes to it.
 
-// A line is an entry of an actor's log. It is void once the actor has another version.
+// A line is an entry of an actor's log. It is void once the actor has another edition.
 type line struct {
 	load.Tries
-	place   int32
-	version uint32
-	// told is set once it is among those.
-	told bool
+	// owner holds the actor's place, above the last bits of that edition, above toldBit.
+	owner uint32
 }
+
+const (
+	editionBits = spotBits - 1
+	// toldBit is set once a line is among those.
+	toldBit = 1
+)
+
+func (l *line) place() int32 { return int32(l.owner >> spotBits) }
+
+func (l *line) isTold() bool { return l.owner&toldBit != 0 }
+
+// ownerOf returns that of the lines which an actor has now.
+func (p *part) ownerOf(place int32) uint32 {
+	return uint32(place)<<spotBits | uint32(p.editions[place])%(1<<editionBits)<<1
+}
+
+func (p *part) isCurrent(l *line) bool { return l.owner&^toldBit == p.ownerOf(l.place()) }
 
 // ChapterSeconds is what a Horizon is a multiple of.
 const (
@@ -34,33 +48,23 @@ func VolumeSeconds(ttl int64) int64 {
 	return min(max(int64(1)<<bits.Len64(uint64(fetches*ttl/2)), ChapterSeconds), most)
 }
 
-const inQuire = 64
-
-type quire [inQuire]line
-
-// A chapter holds the lines that begin in it.
-type chapter struct {
-	last   *quire
-	quires []*quire
-	count  int
-}
-
 // script is all the lines of a part.
 type script struct {
-	// going holds each site's that begin before the horizon, unless they need nothing more.
-	going [][]line
-	// chapters begins with the one at the horizon.
-	chapters    []chapter
-	opened      int64
-	spareQuires []*quire
-	// quires counts them, spare or not.
-	quires int
+	// going holds each site's that begin before the horizon, unless they need nothing more. weeded holds how many it
+	// had when it last was.
+	going  []pile[line]
+	weeded []int
+	// chapters holds those that begin in each, from the one at the horizon on: so many.
+	chapters  []pile[line]
+	postponed int
+	opened    int64
 }
 
 // replaceLog gives an actor the part's, which ends at a horizon.
 func (p *part) replaceLog(place int32, horizon int64) {
 	p.versions[place], p.voided = p.round, p.round
 	p.replaced[place] = 1
+	p.editions[place]++
 	if p.told.latest[place] != 0 {
 		p.withdrawLines([]cued{{place, true}})
 	}
@@ -81,9 +85,10 @@ func (p *part) extendLog(place int32, horizon int64) {
 	if p.runners != nil && p.runnersOf(place).head.Stands() {
 		horizon = p.Until
 	}
-	l := line{place: place, version: p.versions[place]}
+	owner := p.ownerOf(place)
+	var l line
 	for i := range p.log.Tries {
-		l.Tries, l.told = p.log.Tries[i], false
+		l.Tries, l.owner = p.log.Tries[i], owner
 		if int64(l.Last) >= horizon {
 			l.Last = int32(horizon - 1)
 		}
@@ -106,14 +111,13 @@ func (p *part) extendLog(place int32, horizon int64) {
 
 // enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
 func (p *part) enter(l *line) {
-	w := &p.watches[l.Site]
-	covered := w.covers(l, p.cue.Frontier)
+	watched, covered := p.watches[l.Site].over(l, p.cue.Frontier)
 	switch {
 	case p.isShort(l, covered) && (covered || int64(l.First) < p.spellsUntil):
 		p.spell(l)
 	case int64(l.First) >= p.cue.Horizon && (!covered || l.Period != load.Flowing):
 		p.postpone(l)
-	case !p.tellLine(l, w.all):
+	case !overlaps(l, watched) || !p.tellLine(l, watched, covered):
 		p.vouch(l, p.trusts[l.Site].doubted, false)
 		if l.Weight > 0 && !covered {
 			p.bounds[l.Site].add(&l.Tries, p.cue.Frontier)
@@ -124,73 +128,64 @@ func (p *part) enter(l *line) {
 
 func (p *part) keepGoing(l *line) {
 	going := &p.going[l.Site]
-	if len(*going) == cap(*going) {
-		p.weed(going)
-		*going = withRoom(*going, max(p.growth(len(*going)), 16))
+	if weeded := p.weeded[l.Site]; len(going.room) == 0 && going.len() > weeded+p.leeway(weeded) {
+		p.weedGoing(int(l.Site))
 	}
-	*going = append(*going, *l)
+	*going.push(&spareLines) = *l
 }
 
-// weed drops the lines that are void or over.
-func (p *part) weed(lines *[]line) {
-	all, kept := *lines, 0
-	for i := range all {
-		stands := oneIf(int64(all[i].Last) >= p.cue.Frontier) & oneIf(all[i].version == p.versions[all[i].place])
-		all[kept] = all[i]
+func (p *part) weedGoing(site int) {
+	p.going[site].sift(p.weed, &spareLines)
+	p.weeded[site] = p.going[site].len()
+}
+
+// weed moves the lines that stand to the front, and returns their number.
+func (p *part) weed(lines []line) (kept int) {
+	for i := range lines {
+		stands := oneIf(int64(lines[i].Last) >= p.cue.Frontier) & oneIf(p.isCurrent(&lines[i]))
+		lines[kept] = lines[i]
 		kept += stands
 	}
-	*lines = all[:kept]
+	return kept
 }
 
-func (p *part) stands(l *line) bool {
-	return int64(l.Last) >= p.cue.Frontier && l.version == p.versions[l.place]
-}
+func (p *part) stands(l *line) bool { return int64(l.Last) >= p.cue.Frontier && p.isCurrent(l) }
 
 func (p *part) postpone(l *line) {
 	place := int((int64(l.First) - p.opened) >> chapterBits)
 	if place >= len(p.chapters) {
-		p.chapters = append(p.chapters, make([]chapter, place+1-len(p.chapters))...)
+		p.chapters = append(p.chapters, make([]pile[line], place+1-len(p.chapters))...)
 	}
-	c := &p.chapters[place]
-	if c.count%inQuire == 0 {
-		spares := len(p.spareQuires)
-		c.last = takeSpare(&p.spareQuires, len(p.actors)/inQuire)
-		p.quires += len(p.spareQuires) + 1 - spares
-		c.quires = append(c.quires, c.last)
-	}
-	c.last[uint(c.count)%inQuire] = *l
-	c.count++
-}
-
-// takeSpare removes one from a list. If that is empty, it first gets about so many new ones.
-func takeSpare[T any](spares *[]*T, many int) (taken *T) {
-	if len(*spares) == 0 {
-		fresh := memory.Fresh[T](min(many+1, 128))
-		for i := range slices.Backward(fresh) {
-			*spares = append(*spares, &fresh[i])
-		}
-	}
-	last := len(*spares) - 1
-	taken, *spares = (*spares)[last], (*spares)[:last]
-	return taken
-}
-
-func (p *part) eachStanding(c *chapter, take func(*line)) {
-	for i, q := range c.quires {
-		for k := range min(c.count-i*inQuire, inQuire) {
-			if p.stands(&q[k]) {
-				take(&q[k])
-			}
-		}
-	}
+	*p.chapters[place].push(&spareLines) = *l
+	p.postponed++
 }
 
 // open has the lines going that begin before the horizon.
 func (p *part) open() {
 	for ; len(p.chapters) > 0 && p.opened < p.cue.Horizon; p.opened += ChapterSeconds {
-		c := &p.chapters[0]
-		p.eachStanding(c, p.enter)
-		p.spareQuires, p.chapters = append(p.spareQuires, c.quires...), p.chapters[1:]
+		chapter := p.chapters[0]
+		p.postponed -= chapter.len()
+		for chapter.len() > 0 { // Its pieces can take the lines that it has had.
+			last := len(chapter.pieces) - 1
+			lines := chapter.piece(last)
+			for i := range p.weed(lines) {
+				p.enter(&lines[i])
+			}
+			chapter.cut(last*inPiece, &spareLines)
+		}
+		p.chapters[0], p.chapters = pile[line]{}, p.chapters[1:]
 	}
 	p.opened = p.cue.Horizon
+}
+
+// weedAll leaves no line that is void or over.
+func (p *part) weedAll() {
+	for site := range p.going {
+		p.weedGoing(site)
+	}
+	p.postponed = 0
+	for i := range p.chapters {
+		p.chapters[i].sift(p.weed, &spareLines)
+		p.postponed += p.chapters[i].len()
+	}
 }

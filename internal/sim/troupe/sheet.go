@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 )
@@ -46,17 +47,16 @@ func (s *sheet) take(lane Figure, each func(second int, amount load.Rate)) {
 	*written = load.Seconds{}
 }
 
-// read takes a lane of a page that begins at some second, and returns its points, for which it is given room.
-func (s *sheet) read(lane Figure, zero int32, room *[load.PageSeconds]Point) []Point {
-	var count uint
+// read takes a lane of a page that begins at some second, and puts its points in an outbox.
+func (s *sheet) read(lane Figure, zero int32, o *outbox) {
+	points := o.pileOf(Point{At: zero, Figure: lane})
 	s.take(lane, func(second int, amount load.Rate) {
-		room[count%load.PageSeconds] = Point{amount, zero + int32(second), lane}
-		count += uint(oneIf(amount != 0))
+		*points.push(&sparePoints) = Point{amount, zero + int32(second), lane}
 	})
-	return room[:count:count]
 }
 
-// fold takes a lane, and adds it to some cells by the last bits of its seconds.
-func (s *sheet) fold(lane Figure, cells *[load.FoldedCells]load.Rate) {
-	s.take(lane, func(second int, amount load.Rate) { cells[second&(load.FoldedCells-1)] += amount })
+// fold takes a lane, and adds it to a fold.
+func (s *sheet) fold(lane Figure, f *fold) {
+	s.take(lane, func(second int, amount load.Rate) { f.cells[second&(load.FoldedCells-1)] += amount })
+	f.peak = slices.Max(f.cells[:])
 }

@@ -1,7 +1,9 @@
 package troupe
 
 import (
+	"iter"
 	"math/bits"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
@@ -45,30 +47,60 @@ type roll struct {
 	tickets []ticket
 }
 
-func newRoll(room int) roll { return roll{make([]stub, room), make([]ticket, room)} }
+// The room of a roll is a power of two.
+const (
+	leastInRoll, inRoll = 8, 1 << rollBits
+	rollBits            = 10
+)
+
+// spareRolls holds empty ones by their room, as a depot does.
+var spareRolls [rollBits + 1]sync.Pool
+
+func (r roll) part(from, to int) roll { return roll{r.stubs[from:to], r.tickets[from:to]} }
 
 // A slot holds the tickets of one page. In a storm that may be most of them, while a round takes only a few seconds.
 // The slot is then split, and has one for each so many seconds instead.
 type slot struct {
-	roll
-	// It has so many, of which the first have been told, and some of those withdrawn.
-	count, told, withdrawn int32
-	// swept is the round in which the void ones were last withdrawn.
-	swept uint32
+	// The last roll is filled, and those before it have inRoll tickets each.
+	last roll
+	// It has so many, with room for more. The first have been told, and some of those withdrawn.
+	count, room, told, withdrawn int32
 	// doubts is zero unless it has had any that needs a drop.
 	doubts load.Share
+	// swept is the round in which the void ones were last withdrawn.
+	swept uint32
+	split *[load.PageSeconds / splitSeconds]slot
+	full  []roll
+	// sifted is how many it had when it last was.
+	sifted int32
 	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
 	// Only the slot of a whole page has any.
 	watched uint64
-	split   *[load.PageSeconds / splitSeconds]slot
 }
 
 const splitSeconds = 8
 
-func (s *slot) moveTo(other roll) {
-	copy(other.stubs, s.stubs[:s.count])
-	copy(other.tickets, s.tickets[:s.count])
-	s.roll = other
+// between yields its tickets from one place up to another.
+func (s *slot) between(from, to int32) iter.Seq[roll] {
+	return func(yield func(roll) bool) {
+		for ; from < to; from = from | (inRoll - 1) + 1 {
+			r, first := &s.last, from&-inRoll
+			if number := int(from >> rollBits); number < len(s.full) {
+				r = &s.full[number]
+			}
+			if !yield(r.part(int(from-first), int(min(to-first, inRoll)))) {
+				return
+			}
+		}
+	}
+}
+
+// add needs room.
+func (s *slot) add(own stub, t ticket) {
+	i := s.count & (inRoll - 1)
+	s.last.stubs[i], s.last.tickets[i] = own, t
+	s.count++
+	s.doubts |= ^t.Most
 }
 
 // A rack is the slots of a part.
@@ -76,18 +108,16 @@ type rack struct {
 	// slots begins with that of the page numbered firstSlot.
 	slots, slotRoom []slot
 	firstSlot       int64
-	// spareRolls holds empty ones, by their room. ticketRoom is that of all rolls, spare or not.
-	spareRolls [4 * 32][]roll
+	// ticketRoom is that of all their rolls.
 	ticketRoom int
-	// frugal is set if it keeps no spare ones.
-	frugal bool
 }
 
 // pass drops the slots before a second's.
 func (r *rack) pass(frontier int64) {
 	for ; len(r.slots) > 0 && r.firstSlot < pageOf(frontier); r.firstSlot++ {
-		for _, s := range r.whole(0) {
-			r.free(s.roll)
+		slots := r.whole(0)
+		for i := range slots {
+			r.empty(&slots[i])
 		}
 		r.slots[0] = slot{}
 		r.slots = r.slots[1:]
@@ -95,37 +125,52 @@ func (r *rack) pass(frontier int64) {
 	r.firstSlot = pageOf(frontier)
 }
 
+// empty takes a slot's rolls.
+func (r *rack) empty(s *slot) {
+	for _, used := range s.full {
+		r.free(used)
+	}
+	r.free(s.last)
+	s.full, s.last = nil, roll{}
+	s.count, s.room = 0, 0
+}
+
 func (r *rack) free(used roll) {
-	if room := len(used.stubs); r.frugal {
+	if room := len(used.stubs); room > 0 {
 		r.ticketRoom -= room
-	} else if room > 0 {
-		spare := r.sparesOf(room)
-		*spare = append(*spare, used)
+		spareRolls[bits.Len(uint(room-1))].Put(new(used))
 	}
 }
 
-// roomFor returns the least room of a roll that holds so many tickets. There are four sizes to each doubling.
-func roomFor(tickets int) int {
-	step := 1 << max(bits.Len(uint(tickets))-3, 2)
-	return (tickets + step - 1) & -step
-}
-
-func (r *rack) sparesOf(room int) *[]roll {
-	length := bits.Len(uint(room))
-	return &r.spareRolls[4*length+room>>(length-3)&3]
-}
-
-// enlarge gives a slot room for so many tickets at least.
-func (r *rack) enlarge(s *slot, tickets int) {
-	room := roomFor(tickets)
-	var larger roll
-	if spare := r.sparesOf(room); len(*spare) > 0 {
-		larger, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
-	} else {
-		larger, r.ticketRoom = newRoll(room), r.ticketRoom+room
+// enlarge gives a slot that is full room for so many more tickets, or as many as its last roll can take.
+func (r *rack) enlarge(s *slot, more int) {
+	if len(s.last.stubs) == inRoll {
+		s.full, s.last = append(s.full, s.last), roll{}
 	}
-	r.free(s.roll)
-	s.moveTo(larger)
+	size := bits.Len(uint(min(max(len(s.last.stubs)+more, leastInRoll), inRoll) - 1))
+	larger, ok := spareRolls[size].Get().(*roll)
+	if !ok {
+		larger = &roll{make([]stub, 1<<size), make([]ticket, 1<<size)}
+	}
+	copy(larger.stubs, s.last.stubs)
+	copy(larger.tickets, s.last.tickets)
+	r.free(s.last)
+	r.ticketRoom += 1 << size
+	s.last, s.room = *larger, int32(len(s.full)*inRoll+1<<size)
+}
+
+// extend adds some tickets to a slot.
+func (r *rack) extend(s *slot, some roll) {
+	for len(some.stubs) > 0 {
+		if s.count == s.room {
+			r.enlarge(s, len(some.stubs))
+		}
+		i := s.count & (inRoll - 1)
+		copy(s.last.tickets[i:], some.tickets)
+		moved := copy(s.last.stubs[i:], some.stubs)
+		s.count += int32(moved)
+		some = some.part(moved, len(some.stubs))
+	}
 }
 
 // pagesBefore returns how many of its pages begin before a second.

@@ -9,55 +9,27 @@ import (
 // issue makes tickets of an actor's draws.
 func (p *part) issue(place int32, draws []load.Draw) {
 	owner, stamp := stub(place)<<spotBits, stampOf(p.versions[place])
-	for len(draws) > 0 {
-		at := draws[0].At
-		s, together := p.slotOf(pageOf(int64(at))), int32(load.PageSeconds)
+	for i := range draws {
+		d := &draws[i]
+		s, own := p.slotOf(pageOf(int64(d.At))), owner|spotOf(d.Site, d.At)
 		if s.split != nil {
-			s, together = &s.split[stub(at).second()/splitSeconds], splitSeconds
+			s = &s.split[own.second()/splitSeconds]
 		}
-		if int(s.count) >= len(s.stubs) {
-			p.makeRoom(s, int64(at)&-load.PageSeconds)
+		if s.count == s.room {
+			p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 		}
-		draws = s.fill(draws, together, owner, stamp)
+		s.add(own, ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))})
 	}
-}
-
-// fill takes the first of some draws, and those that follow it in the same stretch of so many seconds, as far as there
-// is room. It returns the rest.
-func (s *slot) fill(draws []load.Draw, together int32, owner stub, stamp uint32) []load.Draw {
-	stubs := s.stubs[s.count:]
-	stubs = stubs[:min(len(stubs), len(draws))]
-	tickets, own := s.tickets[s.count:][:len(stubs)], draws[:len(stubs)]
-	first, i := own[0].At, 0
-	for ; i < len(stubs) && uint32(own[i].At^first) < uint32(together); i++ {
-		d := &own[i]
-		stubs[i] = owner | spotOf(d.Site, d.At)
-		tickets[i] = ticket{d.Band, d.Weight, stamp | uint32(figureOf(d.Site, d.Way))}
-		s.doubts |= ^d.Most
-	}
-	s.count += int32(i)
-	return draws[i:]
 }
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
 func (p *part) makeRoom(s *slot, zero int64) {
-	const least, small = 16, 1 << 10
-	if int(s.count) > 2*len(p.actors) || p.isTight() {
+	if int(s.count) > 2*len(p.actors) && s.count > 2*s.sifted || p.isTight() && s.count > s.sifted+s.sifted/2 {
 		p.sift(s, zero)
 	}
-	switch length, room := int(s.count), len(s.stubs); {
-	case length+p.growth(length) < room:
-	case p.isTight():
-		p.enlarge(s, length+p.growth(length)+1)
-	case room < small:
-		p.enlarge(s, max(4*room, least))
-	default:
-		p.enlarge(s, 2*room)
+	if s.count == s.room {
+		p.enlarge(s, p.growth(int(s.count)))
 	}
-}
-
-func (p *part) isVoid(s *slot, i int) bool {
-	return s.tickets[i].isVoid(p.versions[s.stubs[i].place()])
 }
 
 func (t *ticket) isVoid(version uint32) bool {
@@ -67,20 +39,29 @@ func (t *ticket) isVoid(version uint32) bool {
 // sift drops the tickets of a slot that are final, and the void ones that need no withdrawing.
 // Nothing branches on a ticket, so the waits for their versions overlap.
 func (p *part) sift(s *slot, zero int64) {
-	stubs, tickets := s.stubs[:s.count], s.tickets[:s.count]
-	kept, from := 0, p.cue.Frontier-zero
-	for i, stub := range stubs[:s.told] {
-		stubs[kept], tickets[kept] = stub, tickets[i]
-		kept += oneIf(stub.second() >= from) & oneIf(stub.place() != p.nowhere)
+	old, from := *s, p.cue.Frontier-zero
+	s.full, s.last = nil, roll{}
+	s.count, s.room = 0, 0
+	for r := range old.between(0, old.told) {
+		kept := 0
+		for i, own := range r.stubs {
+			r.stubs[kept], r.tickets[kept] = own, r.tickets[i]
+			kept += oneIf(own.second() >= from) & oneIf(own.place() != p.nowhere)
+		}
+		p.extend(s, r.part(0, kept))
 	}
-	told := kept
-	for i := int(s.told); i < len(stubs); i++ {
-		stub, t := stubs[i], tickets[i]
-		stubs[kept], tickets[kept] = stub, t
-		kept += oneIf(stub.second() >= from) & oneIf(!t.isVoid(p.versions[stub.place()]))
+	s.told = s.count
+	for r := range old.between(old.told, old.count) {
+		kept := 0
+		for i, own := range r.stubs {
+			t := r.tickets[i]
+			r.stubs[kept], r.tickets[kept] = own, t
+			kept += oneIf(own.second() >= from) & oneIf(!t.isVoid(p.versions[own.place()]))
+		}
+		p.extend(s, r.part(0, kept))
 	}
-	s.count, s.told = int32(kept), int32(told)
-	s.withdrawn = 0
+	p.empty(&old)
+	s.withdrawn, s.sifted = 0, s.count
 }
 
 func oneIf(so bool) (one int) {
@@ -108,23 +89,22 @@ func (p *part) splitCrowded() {
 }
 
 func (p *part) split(s *slot) {
-	split := new([load.PageSeconds / splitSeconds]slot)
-	for _, stub := range s.stubs[:s.count] {
-		split[stub.second()/splitSeconds].told++
-	}
+	split, left := new([load.PageSeconds / splitSeconds]slot), s.told
 	for i := range split {
-		count := int(split[i].told)
-		split[i] = slot{swept: s.swept, doubts: s.doubts}
-		if count > 0 {
-			p.enlarge(&split[i], count+p.growth(count)/2)
+		split[i].swept = s.swept
+	}
+	for r := range s.between(0, s.count) {
+		for i, own := range r.stubs {
+			to := &split[own.second()/splitSeconds]
+			if to.count == to.room {
+				p.enlarge(to, p.growth(int(to.count)))
+			}
+			to.add(own, r.tickets[i])
+			to.told, left = to.told+int32(oneIf(left > 0)), left-1
+			to.sifted = to.count
 		}
 	}
-	for i, stub := range s.stubs[:s.count] {
-		own := &split[stub.second()/splitSeconds]
-		own.stubs[own.count], own.tickets[own.count] = stub, s.tickets[i]
-		own.count, own.told = own.count+1, own.told+int32(oneIf(i < int(s.told)))
-	}
-	p.free(s.roll)
+	p.empty(s)
 	*s = slot{split: split, watched: s.watched}
 }
 
@@ -154,61 +134,57 @@ func (p *part) sweepSlot(s *slot, zero int64) {
 
 func (p *part) withdraw(s *slot, zero int64) {
 	p.found.Scanned += int(s.told)
-	for from := 0; from < int(s.told); from += len(p.picked) {
-		picked := p.pick(s, p.pickVoid(s, from))
+	for r := range s.between(0, s.told) {
+		picked := p.picked[:p.pickVoid(r.stubs, s.swept)]
+		var sum uint32
+		for _, i := range picked { // The waits for their memory overlap.
+			sum += r.tickets[i].weight
+		}
+		p.fetched += int32(sum)
 		for _, i := range picked {
-			if t, second := &s.tickets[i], s.stubs[i].second(); zero+second >= p.cue.Frontier {
+			if t, second := &r.tickets[i], r.stubs[i].second(); zero+second >= p.cue.Frontier {
 				p.sheet.add(t.lane(), second, -load.Rate(t.weight))
 			}
-			s.stubs[i] = stub(p.nowhere) << spotBits
+			r.stubs[i] = stub(p.nowhere) << spotBits
 		}
 		s.withdrawn += int32(len(picked))
 	}
 }
 
-// pickVoid picks those among a slot's told tickets, from some place on, and returns their number. Most slots were
-// swept in the last round, and have few. So it first looks at several at once.
-func (p *part) pickVoid(s *slot, from int) (count int) {
-	stubs, replaced := s.stubs[:min(from+len(p.picked), int(s.told))], p.replaced
-	for s.swept == p.round-1 && from+8 <= len(stubs) {
+// pickVoid picks those among some stubs that were swept in some round, and returns their number. Most slots were swept
+// in the last, and have few. So it first looks at several at once.
+func (p *part) pickVoid(stubs []stub, swept uint32) (count int) {
+	from, replaced := 0, p.replaced
+	for swept == p.round-1 && from+8 <= len(stubs) {
 		some := (*[8]stub)(stubs[from:])
 		one := func(i int) uint8 { return replaced[some[i].place()] }
 		if one(0)|one(1)|one(2)|one(3)|one(4)|one(5)|one(6)|one(7) != 0 {
 			for i, stub := range some {
-				p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
+				p.picked[uint(count)%inRoll] = int32(from + i)
 				count += int(replaced[stub.place()])
 			}
 		}
 		from += len(some)
 	}
 	for ; from < len(stubs); from++ {
-		p.picked[uint(count)%uint(len(p.picked))] = int32(from)
-		count += oneIf(p.versions[stubs[from].place()] > s.swept)
+		p.picked[uint(count)%inRoll] = int32(from)
+		count += oneIf(p.versions[stubs[from].place()] > swept)
 	}
 	return count
-}
-
-// pick returns the first of those that are picked. It brings their tickets near, so that the waits for those overlap.
-func (p *part) pick(s *slot, count int) []int32 {
-	var sum uint32
-	for _, i := range p.picked[:count] {
-		sum += s.tickets[i].weight
-	}
-	p.fetched += int32(sum)
-	return p.picked[:count]
 }
 
 // tell adds the tries of those of a slot's tickets that have not been told. The void and the final ones count as
 // withdrawn.
 func (p *part) tell(s *slot, zero int64) {
-	stubs, tickets := s.stubs[s.told:s.count], s.tickets[s.told:s.count]
 	versions, from := p.versions, p.cue.Frontier-zero
-	for i, own := range stubs {
-		if t := &tickets[i]; own.second() >= from && !t.isVoid(versions[own.place()]) {
-			p.sheet.add(t.lane(), own.second(), load.Rate(t.weight))
-		} else {
-			stubs[i] = stub(p.nowhere) << spotBits
-			s.withdrawn++
+	for r := range s.between(s.told, s.count) {
+		for i, own := range r.stubs {
+			if t := &r.tickets[i]; own.second() >= from && !t.isVoid(versions[own.place()]) {
+				p.sheet.add(t.lane(), own.second(), load.Rate(t.weight))
+			} else {
+				r.stubs[i] = stub(p.nowhere) << spotBits
+				s.withdrawn++
+			}
 		}
 	}
 }
@@ -217,7 +193,7 @@ func (p *part) tell(s *slot, zero int64) {
 func (p *part) endPage(place int) {
 	for lane := range p.sheet.lanes {
 		if p.slots[place].watched>>lane.Site()&1 == 1 {
-			p.outbox.close(p.sheet.read(lane, int32(p.zeroOf(place)), p.outbox.open()))
+			p.sheet.read(lane, int32(p.zeroOf(place)), &p.outbox)
 		} else {
 			p.sheet.fold(lane, p.bounds[lane.Site()].foldOf(p.zeroOf(place), lane.Way()))
 		}
@@ -247,9 +223,11 @@ func (p *part) watchTickets() {
 }
 
 func (p *part) watchSlot(s *slot, from int64, sites uint64) {
-	for i, stub := range s.stubs[:s.told] {
-		if t := &s.tickets[i]; sites>>t.lane().Site()&1 == 1 && stub.second() >= from && stub.place() != p.nowhere {
-			p.sheet.add(t.lane(), stub.second(), load.Rate(t.weight))
+	for r := range s.between(0, s.told) {
+		for i, own := range r.stubs {
+			if t := &r.tickets[i]; sites>>t.lane().Site()&1 == 1 && own.second() >= from && own.place() != p.nowhere {
+				p.sheet.add(t.lane(), own.second(), load.Rate(t.weight))
+			}
 		}
 	}
 }

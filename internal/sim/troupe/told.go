@@ -6,9 +6,11 @@ import (
 
 // told holds the lines that the leader has been told of. Each is known by one more than its place in the list.
 type told struct {
-	lines []toldLine
+	lines pile[toldLine]
 	// latest holds that of each actor's, or zero.
 	latest []int32
+	// It is next weeded when it has so many.
+	most int
 }
 
 type toldLine struct {
@@ -17,33 +19,35 @@ type toldLine struct {
 	place, earlier int32
 }
 
-// add makes room by dropping those that have ended before the frontier, and then for some more.
-func (all *told) add(l *line, frontier int64, more func(length int) int) {
-	if len(all.lines) == cap(all.lines) {
-		all.weed(frontier)
-		all.lines = withRoom(all.lines, more(len(all.lines))+len(all.latest)/16+1)
+func (p *part) addTold(l *line) {
+	all, place := &p.told, l.place()
+	if all.lines.len() >= all.most {
+		p.weedTold()
 	}
-	all.append(&l.Tries, l.place)
+	own := all.lines.push(&spareToldLines)
+	own.Tries, own.place = l.Tries, place
+	own.earlier = all.latest[place]
+	all.latest[place] = int32(all.lines.len())
 }
 
-// append needs room.
-func (all *told) append(t *load.Tries, place int32) {
-	all.lines = all.lines[:len(all.lines)+1]
-	l := &all.lines[len(all.lines)-1]
-	l.Tries, l.place = *t, place
-	l.earlier = all.latest[place]
-	all.latest[place] = int32(len(all.lines))
-}
-
-func (all *told) weed(frontier int64) {
-	lines := all.lines
-	all.lines = all.lines[:0]
+// weedTold drops those that have been withdrawn, or have ended before the frontier.
+func (p *part) weedTold() {
+	all, length := &p.told, 0
 	clear(all.latest)
-	for i := range lines {
-		if l := &lines[i]; l.place >= 0 && int64(l.Last) >= frontier {
-			all.append(&l.Tries, l.place)
+	all.lines.sift(func(lines []toldLine) (kept int) {
+		for i := range lines {
+			stands := oneIf(lines[i].place >= 0) & oneIf(int64(lines[i].Last) >= p.cue.Frontier)
+			lines[kept] = lines[i]
+			kept += stands
 		}
-	}
+		for i := range lines[:kept] {
+			length++
+			lines[i].earlier = all.latest[lines[i].place]
+			all.latest[lines[i].place] = int32(length)
+		}
+		return kept
+	}, &spareToldLines)
+	all.most = length + p.leeway(length) + len(all.latest)/16
 }
 
 // withdrawLines does so with those of the actors whose logs begin again. It takes one of each in turn, so that the
@@ -57,12 +61,12 @@ func (p *part) withdrawLines(actors []cued) {
 	}
 	for len(next) > 0 {
 		for _, number := range next {
-			p.fetched += all.lines[number-1].earlier
+			p.fetched += all.lines.at(int(number - 1)).earlier
 		}
 		numbers := next
 		next = next[:0]
 		for _, number := range numbers {
-			l := &all.lines[number-1]
+			l := all.lines.at(int(number - 1))
 			p.tellTries(&l.Tries, p.watches[l.Site].all, -1)
 			l.place = -1
 			if l.earlier != 0 {

@@ -106,12 +106,12 @@ func (p *part) vouch(l *line, spans []keyset.Span, again bool) {
 			continue
 		}
 		if lots == (load.Lots{}) {
-			lots = p.shares.Lots(p.keys[l.place], l.Answered-1)
+			lots = p.shares.Lots(p.keys[l.place()], l.Answered-1)
 		}
 		f, lot := &trusted.floors[pageOf(at)-trusted.first], lots.Of(at)
 		if lot >= l.Way.Share(f.is) && (!again || lot < l.Way.Share(f.was)) {
 			won := load.Band{Least: lot + 1, Most: load.All}
-			p.issue(l.place, []load.Draw{{At: int32(at), Band: won, Aim: load.Aim{Site: l.Site, Way: l.Way}}})
+			p.issue(l.place(), []load.Draw{{At: int32(at), Band: won, Aim: load.Aim{Site: l.Site, Way: l.Way}}})
 			p.found.Watched++
 		}
 		at += int64(max(l.Period, 1))

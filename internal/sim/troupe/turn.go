@@ -87,7 +87,7 @@ func (p *part) fetch() {
 	for i := 0; i < len(p.due) && p.folded != nil; i++ {
 		place := p.due[i].place
 		cell := p.folded.cell(place)
-		p.fetched += p.actors[place].reach + int32(cell[0]+cell[len(cell)/2]+cell[len(cell)-1])
+		p.fetched += int32(p.actors[place].reach) + int32(cell[0]+cell[len(cell)/2]+cell[len(cell)-1])
 	}
 	if p.runners == nil || p.folded != nil {
 		return
@@ -105,7 +105,7 @@ func (p *part) fetch() {
 			p.wanted = append(p.wanted, &u.base)
 		}
 		if settles || a.middle != 0 && !a.hasMiddle && !c.again {
-			p.wanted = append(p.wanted, p.middles[a.middle-1])
+			p.wanted = append(p.wanted, p.middleOf(a))
 		}
 	}
 	for _, u := range p.wanted {
@@ -118,7 +118,7 @@ func (p *part) turn(place int32, again bool) error {
 	a := &p.actors[place]
 	p.floodsLeft = max(p.furthest, wary)
 	if !again {
-		a.reach = min(2*a.reach+2, p.furthest)
+		a.reach = uint8(min(2*int32(a.reach)+2, p.furthest))
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
 		a.reach, a.stumbles = min(a.reach, runnersReach)/4, 0
 	}
@@ -131,7 +131,7 @@ func (p *part) turn(place int32, again bool) error {
 		return nil
 	}
 	if !again {
-		a.stumbles++
+		a.stumbles = oneMore(a.stumbles)
 	}
 	defer p.charge(WorkOfPlay, again)
 	if stands && p.runnersOf(place).head.IsWhole() {
@@ -164,7 +164,7 @@ func (p *part) charge(turn int, again bool) {
 // run logs from a second on what an actor's head sends, and reports whether that has come far enough.
 func (p *part) run(place int32, from int64) bool {
 	u := &p.runnersOf(place).head
-	p.left = min(p.actors[place].reach, runnersReach)
+	p.left = int32(min(p.actors[place].reach, runnersReach))
 	limit := p.limitAt(u.Home(), p.left)
 	if p.calm[u.Home()] == limit {
 		p.left = min(calmReach, p.furthest)

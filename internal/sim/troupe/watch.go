@@ -24,10 +24,11 @@ func (w *watch) follow(orders []keyset.Span, frontier int64) {
 	}
 }
 
-// covers reports whether it does so for all of a line, from a second on.
-func (w *watch) covers(l *line, from int64) bool {
-	spans := endingAfter(w.all, int64(l.Last))
-	return len(spans) > 0 && spans[0].From <= max(int64(l.First), from)
+// over returns the spans from a line's on, leaving out what is before a second, and whether the first has all of it.
+func (w *watch) over(l *line, from int64) (spans []keyset.Span, covers bool) {
+	from = max(int64(l.First), from)
+	spans = endingAfter(w.all, from)
+	return spans, len(spans) > 0 && spans[0].From <= from && int64(l.Last) < spans[0].To
 }
 
 // hasNews reports whether the cue calls for a look at all the lines of a site.
@@ -51,8 +52,9 @@ func (p *part) reviewLines(site int) {
 	for _, span := range slices.Concat(added, lowered) {
 		news = keyset.Span{From: min(news.From, span.From), To: max(news.To, span.To)}
 	}
-	for lines := range slices.Chunk(p.going[site], len(p.picked)) {
-		count := 0
+	going := &p.going[site]
+	for number := range going.pieces {
+		lines, count := going.piece(number), 0
 		for i := range lines {
 			l := &lines[i]
 			p.picked[uint(count)%uint(len(p.picked))] = int32(i)
@@ -61,11 +63,11 @@ func (p *part) reviewLines(site int) {
 		}
 		var sum uint32
 		for _, i := range p.picked[:count] {
-			sum += p.versions[lines[i].place] + uint32(p.keys[lines[i].place])
+			sum += uint32(p.editions[lines[i].place()]) + uint32(p.keys[lines[i].place()])
 		}
 		p.fetched += int32(sum)
 		for _, i := range p.picked[:count] {
-			if l := &lines[i]; p.stands(l) && (len(added) == 0 || !p.tellLine(l, added)) {
+			if l := &lines[i]; p.stands(l) && !p.tellMore(l, added) {
 				p.vouch(l, lowered, true)
 			} else {
 				l.Last = math.MinInt32
@@ -73,24 +75,29 @@ func (p *part) reviewLines(site int) {
 			}
 		}
 	}
-	if 4*over > len(p.going[site]) {
-		p.weed(&p.going[site])
+	if 4*over > going.len() {
+		p.weedGoing(site)
 	}
 }
 
-// tellLine does so in some spans, and reports whether that is the last that it needs.
-func (p *part) tellLine(l *line, spans []keyset.Span) (done bool) {
-	if !overlaps(l, spans) {
+// tellMore is tellLine for spans that the cue adds.
+func (p *part) tellMore(l *line, added []keyset.Span) (done bool) {
+	if !overlaps(l, added) {
 		return false
 	}
+	_, covered := p.watches[l.Site].over(l, p.cue.Frontier)
+	return p.tellLine(l, added, covered)
+}
+
+// tellLine does so in some spans, and reports whether that is the last that it needs.
+func (p *part) tellLine(l *line, spans []keyset.Span, covered bool) (done bool) {
 	p.found.Watched++
-	covered := p.watches[l.Site].covers(l, p.cue.Frontier)
-	done = covered && (l.Period == load.Flowing || !l.told && p.isShort(l, true))
+	done = covered && (l.Period == load.Flowing || !l.isTold() && p.isShort(l, true))
 	if done && l.Period != load.Flowing {
 		p.spell(l)
-	} else if p.tellTries(&l.Tries, spans, 1) && !l.told {
-		l.told = true
-		p.told.add(l, p.cue.Frontier, p.growth)
+	} else if p.tellTries(&l.Tries, spans, 1) && !l.isTold() {
+		l.owner |= toldBit
+		p.addTold(l)
 	}
 	return done
 }
@@ -118,7 +125,7 @@ func (p *part) fewAt(site uint8, watched bool) int32 {
 func (p *part) spell(l *line) {
 	var lots load.Lots
 	if l.Answered != 0 {
-		lots = p.shares.Lots(p.keys[l.place], l.Answered-1)
+		lots = p.shares.Lots(p.keys[l.place()], l.Answered-1)
 	}
 	draws, aim := p.spelt[:0], load.Aim{Site: l.Site, Way: l.Way}
 	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
@@ -128,7 +135,7 @@ func (p *part) spell(l *line) {
 		}
 		draws = append(draws, load.Draw{At: int32(at), Band: same, Weight: l.Weight, Aim: aim})
 	}
-	p.issue(l.place, draws)
+	p.issue(l.place(), draws)
 	p.spelt = draws
 }
 

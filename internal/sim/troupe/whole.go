@@ -32,7 +32,7 @@ func (p *part) play(place int32) error {
 		met := player.Caches()[i]
 		p.clients[met] = append(p.clients[met], place)
 	}
-	a.plays++
+	a.plays = oneMore(a.plays)
 	if p.runners == nil && !a.silent && p.isFull() {
 		own.horizon = min(own.horizon, p.endOfRation())
 	}
@@ -74,14 +74,14 @@ func (p *part) playOn(head *fastforward.Runner, limit int64) (horizon int64, err
 
 // limitOf is limitAt for the actor that has been brought. It also gives it its reach.
 func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
-	limit := p.Until
-	p.left = max(a.reach, p.nearest())
+	limit, reach := p.Until, int32(a.reach)
+	p.left = max(reach, p.nearest())
 	switch {
 	case a.silent: // Each time, it costs all its clients.
 		p.left = 2 * furthest
 	case base.Stands() && a.stumbles < 8:
-		p.left = min(max(a.reach, 2)<<a.stumbles, p.furthest)
-		limit = p.limitAt(base.Home(), min(a.reach, calmReach)<<a.stumbles)
+		p.left = min(max(reach, 2)<<a.stumbles, p.furthest)
+		limit = p.limitAt(base.Home(), min(reach, calmReach)<<a.stumbles)
 	case p.left < wary:
 		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
 	}
