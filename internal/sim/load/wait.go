@@ -69,7 +69,10 @@ func (s *Shares) wasStarved(route *Route, g *Regime, most Share, at int64, wire 
 func (w *Wait) Next(s *Schedule, rate Rate, lots Lots) {
 	for {
 		now := int64(w.Due)
-		gap := max(int64((PerSecond+rate-1)/rate), int64(w.Due-w.since)/drawsPerAge, int64(w.least))
+		gap := max(int64(w.Due-w.since)/drawsPerAge, int64(w.least))
+		if Rate(gap)*rate < PerSecond {
+			gap = int64((PerSecond + rate - 1) / rate)
+		}
 		if gap > 1 {
 			gap += lots.Key(now).Below(0, gap|1) - gap/2
 		}

@@ -74,8 +74,7 @@ func (u *Runner) fetch(t *Track, kind Event, now moment) bool {
 		u.tellFirst(t, Refetch, now, 0)
 	}
 	if f.stage == Waiting {
-		t.Events, u.Last = t.Events+1, int32(now)
-		u.drawWhileWaiting(t, kind, now)
+		now = u.drawWhileWaiting(t, kind, now)
 	} else if f.pending {
 		u.drawLots(t, kind, 0)
 	}

@@ -99,15 +99,24 @@ func (t *Track) tellTry(f *running, way load.Way, weight uint32) {
 	}
 }
 
-func (u *Runner) drawWhileWaiting(t *Track, kind Event, now moment) {
-	f := &u.fetches[kind&1]
-	timer, site := u.setbacks.drawWhileWaiting(t.callerOf(u), kind, int64(now))
+// drawWhileWaiting makes the draw that is due, and those of a Refetch that follow it before any other event.
+// It returns the second of the last.
+func (u *Runner) drawWhileWaiting(t *Track, kind Event, now moment) moment {
+	f, c := &u.fetches[kind&1], t.callerOf(u)
+	other := min(u.fetches[kind&1^1].due, u.restart, u.single, u.Until, u.deadline)
+	timer, site := u.setbacks.drawWhileWaiting(c, kind, int64(now))
+	for ; timer.Stage == Waiting && kind == Refetch && timer.Due < min(int64(other), *t.end); t.Events++ {
+		*t.now, now = timer.Due, moment(timer.Due)
+		timer, site = u.setbacks.drawWhileWaiting(c, kind, int64(now))
+	}
+	t.Events, u.Last = t.Events+1, int32(now)
 	f.set(timer)
 	if timer.Stage == Trying {
 		f.attempt, f.answered = attempt{site: site}, true
 	} else if timer.Stage == Idle || kind == Probe {
 		u.TellFloods(t, int64(now)+1)
 	}
+	return now
 }
 
 // TellFloods is as for a Resolver.
@@ -121,7 +130,7 @@ func (u *Runner) replaceFloods(t *Track, from int64) {
 	var retries, busy load.Rate
 	for kind := range Fetches {
 		if u.fetches[kind].stage == Waiting {
-			retries += u.rateWhileWaiting(t.callerOf(u).profile, kind)
+			retries += u.patienceOf(t.callerOf(u), kind).rate
 		}
 	}
 	if u.starved {

@@ -171,7 +171,10 @@ func (t *Track) learn(m *move, u *Runner, cue Cue, now moment) {
 func (t *Track) callerOf(u *Runner) *caller {
 	if t.caller.profile == nil {
 		class, _ := t.automaton.Node(u.Node)
-		t.caller = caller{t.shares, t.wire, class.profile, &u.route, u.key, int64(u.lossPPB)}
+		t.caller = caller{
+			shares: t.shares, wire: t.wire, profile: class.profile,
+			route: &u.route, key: u.key, lossPPB: int64(u.lossPPB),
+		}
 	}
 	return &t.caller
 }

@@ -24,14 +24,33 @@ type caller struct {
 	route   *load.Route
 	key     draw.Key
 	lossPPB int64
+	// patience holds what has been worked out for each fetch.
+	patience [Fetches]patience
+}
+
+// A patience is how a fetch asks while it is Waiting, given some probePause.
+type patience struct {
+	// rate is that of its tries, and answerable that of those whose replies would not be lost.
+	rate, answerable load.Rate
+	lots             load.Lots
+	probePause       moment
 }
 
 func (r *Resolver) caller() caller {
-	return caller{r.Shares, r.Wire, r.profile, r.rootRoute(), r.key, r.behaviour.LossPPB}
+	return caller{
+		shares: r.Shares, wire: r.Wire, profile: r.profile,
+		route: r.rootRoute(), key: r.key, lossPPB: r.behaviour.LossPPB,
+	}
 }
 
-func (c *caller) lotsOfWait(kind Event) load.Lots {
-	return c.shares.Lots(c.key, uint8([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind]))
+func (s *setbacks) patienceOf(c *caller, kind Event) *patience {
+	p := &c.patience[kind&1]
+	if p.answerable == 0 || p.probePause != s.probePause {
+		p.rate, p.probePause = s.rateWhileWaiting(c.profile, kind), s.probePause
+		p.answerable = max(p.rate*load.Rate(draw.Billion-c.lossPPB)/draw.Billion, 1)
+		p.lots = c.shares.Lots(c.key, uint8([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind]))
+	}
+	return p
 }
 
 func (r *Resolver) retryAfterDefeat(kind Event, now, pause int64) {
@@ -44,7 +63,7 @@ func (r *Resolver) retryAfterDefeat(kind Event, now, pause int64) {
 func (s *setbacks) retryAfterDefeat(c *caller, kind Event, now, pause int64) Fetch {
 	if kind == Probe && c.profile.ProbeJitterPPB > 0 {
 		s.probePause = moment(pause)
-		return s.probeAtRandom(c, s.rateAnswerable(c, Probe), now)
+		return s.probeAtRandom(c, now)
 	}
 	if kind == Refetch {
 		if moment(now) > s.defeatsTo {
@@ -55,21 +74,21 @@ func (s *setbacks) retryAfterDefeat(c *caller, kind Event, now, pause int64) Fet
 	if kind == Probe || pause >= load.LongPause {
 		return Fetch{Due: now + pause}
 	}
-	rate := s.rateAnswerable(c, Refetch)
-	return s.wait(c, Refetch, rate, now, c.shares.LastingGap(c.route, rate, now, c.wire))
+	return s.wait(c, Refetch, now, c.shares.LastingGap(c.route, s.patienceOf(c, Refetch).answerable, now, c.wire))
 }
 
 // probeAtRandom lets a probe wait, if most of its tries would be in vain for many pauses to come.
-func (s *setbacks) probeAtRandom(c *caller, rate load.Rate, now int64) Fetch {
-	pause := int64(s.probePause)
+func (s *setbacks) probeAtRandom(c *caller, now int64) Fetch {
+	pause, rate := int64(s.probePause), s.patienceOf(c, Probe).answerable
 	if gap := c.shares.LastingGap(c.route, rate, now, c.wire); gap > 2*pause {
-		return s.wait(c, Probe, rate, now, gap)
+		return s.wait(c, Probe, now, gap)
 	}
 	return Fetch{Due: now + 1 + c.shares.Lots(c.key, uint8(Probe)).Key(now).For(purposeWait).Exponential(0, pause)}
 }
 
-func (s *setbacks) wait(c *caller, kind Event, rate load.Rate, now, gap int64) Fetch {
-	s.waits[kind] = load.NewLongWait(c.shares.Schedule, rate, c.lotsOfWait(kind), now, gap)
+func (s *setbacks) wait(c *caller, kind Event, now, gap int64) Fetch {
+	p := s.patienceOf(c, kind)
+	s.waits[kind] = load.NewLongWait(c.shares.Schedule, p.answerable, p.lots, now, gap)
 	return Fetch{Due: int64(s.waits[kind].Due), Stage: Waiting}
 }
 
@@ -78,11 +97,6 @@ func (s *setbacks) rateWhileWaiting(p *profile.Profile, kind Event) load.Rate {
 		return load.Rate(p.Tries) * load.PerSecond / load.Rate(int64(s.probePause)+int64(p.Tries)*p.TryGap)
 	}
 	return ownTries(p)
-}
-
-// rateAnswerable is that of the tries, while a fetch is Waiting, whose replies would not be lost.
-func (s *setbacks) rateAnswerable(c *caller, kind Event) load.Rate {
-	return max(s.rateWhileWaiting(c.profile, kind)*load.Rate(draw.Billion-c.lossPPB)/draw.Billion, 1)
 }
 
 func (r *Resolver) drawWhileWaiting(kind Event, now int64) {
@@ -101,9 +115,8 @@ func (r *Resolver) drawWhileWaiting(kind Event, now int64) {
 
 // drawWhileWaiting returns the timer. If that is Trying, the fetch has just been answered, by the site.
 func (s *setbacks) drawWhileWaiting(c *caller, kind Event, now int64) (_ Fetch, site uint8) {
-	wait := &s.waits[kind]
-	lots, rate := c.lotsOfWait(kind), s.rateAnswerable(c, kind)
-	d, inService := wait.Draw(c.shares, c.route, rate, lots)
+	wait, p := &s.waits[kind], s.patienceOf(c, kind)
+	d, inService := wait.Draw(c.shares, c.route, p.answerable, p.lots)
 	if c.wire != nil && d.Way != 0 {
 		c.wire.Draw(d)
 	}
@@ -113,8 +126,8 @@ func (s *setbacks) drawWhileWaiting(c *caller, kind Event, now int64) (_ Fetch, 
 	case d.Won():
 		return Fetch{Due: now, Stage: Trying}, d.Site
 	case kind == Probe:
-		return s.probeAtRandom(c, rate, now), 0
+		return s.probeAtRandom(c, now), 0
 	}
-	wait.Next(c.shares.Schedule, rate, lots)
+	wait.Next(c.shares.Schedule, p.answerable, p.lots)
 	return Fetch{Due: int64(wait.Due), Stage: Waiting}, 0
 }
