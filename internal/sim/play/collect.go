@@ -3,7 +3,6 @@ package play
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/plan"
@@ -25,9 +24,9 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) (troupe.Findin
 		}
 	}
 	many := points > worthSharing
-	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
-	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
-	parallel.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
+	p.team.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
+	p.team.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
+	p.team.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
 	for _, a := range answers {
 		a.Release()
 	}

@@ -56,6 +56,7 @@ type Play struct {
 	// mostBlocks is how many each site has room for.
 	mostBlocks int
 	pace       pace
+	team       parallel.Team
 	trays      [troupe.Stripes]tray
 	// atRisk is room for the tickets that each page calls for.
 	atRisk []load.Rate
@@ -124,9 +125,9 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.until = until
 	cue := p.nextCue(until)
 	var answers []*troupe.Answer
-	err := parallel.TryIf(cue.Ahead-p.Reached > worthSharing, 2, func(i int) (err error) {
+	err := p.team.TryIf(cue.Ahead-p.Reached > worthSharing, 2, func(i int) (err error) {
 		if i == 0 {
-			answers, err = p.Cast(ctx, cue)
+			answers, err = p.Cast(p.team.In(ctx), cue)
 		} else {
 			p.settle(p.frontier, budget, func() { p.build(cue) })
 		}
@@ -168,7 +169,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	for _, s := range p.sites {
 		stale = s.appendStale(stale, cue.Window)
 	}
-	parallel.ForIf(len(stale) > worthSharing, len(stale), func(i int) { stale[i].correct(p.Shares, cue.Window) })
+	p.team.ForIf(len(stale) > worthSharing, len(stale), func(i int) { stale[i].correct(p.Shares, cue.Window) })
 	for _, b := range stale {
 		for _, r := range b.revisions {
 			p.Shares.Revise(r)
@@ -205,7 +206,7 @@ func (p *Play) buildUpTo(second func(*site) int64) int64 {
 	const worthSharing = 4
 	isFar := func(s *site) bool { return second(s)>>load.PageBits > s.built+worthSharing && s.blocks > 0 }
 	reached := make([]int64, len(p.sites))
-	parallel.ForIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) {
+	p.team.ForIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) {
 		reached[i] = p.sites[i].build(second(p.sites[i]))
 	})
 	return slices.Min(reached)
@@ -254,7 +255,7 @@ func (p *Play) settle(until, budget int64, build func()) {
 	for _, s := range p.sites {
 		s.findFinal(span)
 	}
-	parallel.ForIf(many, 1+len(p.sites), func(i int) {
+	p.team.ForIf(many, 1+len(p.sites), func(i int) {
 		if i == 0 {
 			build()
 		} else {

@@ -3,7 +3,6 @@ package play
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -32,7 +31,7 @@ func (s *site) read(span keyset.Span) {
 	const atOnce, worthSharing = 64, 8
 	for blocks := range slices.Chunk(s.final, min(atOnce, s.mostBlocks/2)) {
 		s.extracts = append(s.extracts, make([]extract, max(len(blocks)-len(s.extracts), 0))...)
-		parallel.ForIf(len(blocks) > worthSharing, len(blocks), func(i int) {
+		s.team.ForIf(len(blocks) > worthSharing, len(blocks), func(i int) {
 			s.extract(&s.extracts[i], blocks[i], blocks[i].partOf(span))
 		})
 		for i := range blocks {

@@ -82,9 +82,10 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.stock = t.findStock()
 	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown, Ration: t.entriesEach()}
 	var played []*cache
+	team := parallel.TeamOf(ctx)
 	for _, tier := range t.tiers {
 		follow := func(i int) error { return tier[i].follow(ctx, played) }
-		if err := parallel.TryIf(len(played) > 0 || tier[0].hasMuchToDo(), len(tier), follow); err != nil {
+		if err := team.TryIf(len(played) > 0 || tier[0].hasMuchToDo(), len(tier), follow); err != nil {
 			return nil, err
 		}
 		for _, p := range tier {

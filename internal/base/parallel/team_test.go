@@ -1,0 +1,40 @@
+package parallel
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+// The bubble ends only once every helper has left, although its clock stands still.
+func TestATeamTakesEachTurnOfLoopsWithinLoopsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		team := TeamOf(new(Team).In(t.Context()))
+		for round := range 300 {
+			turns := make([]atomic.Int32, 3*round)
+			team.ForIf(true, 3, func(outer int) {
+				team.ForIf(true, round, func(inner int) { turns[outer*round+inner].Add(1) })
+			})
+			for i := range turns {
+				if times := turns[i].Load(); times != 1 {
+					t.Fatalf("turn %d of round %d was taken %d times", i, round, times)
+				}
+			}
+		}
+	})
+}
+
+func TestATeamHandsOnTheFirstErrorAndAnyPanic(t *testing.T) {
+	first, later := errors.New("first"), errors.New("later")
+	for _, team := range []*Team{new(Team), TeamOf(t.Context())} {
+		err := team.TryIf(true, 64, func(i int) error { return map[int]error{7: first, 40: later}[i] })
+		if !errors.Is(err, first) {
+			t.Errorf("the loop ended with %v", err)
+		}
+		err = Catch(func() error { return team.TryIf(true, 64, func(int) error { panic(later) }) })
+		if caught, ok := errors.AsType[*Panic](err); !ok || caught.Value != any(later) {
+			t.Errorf("the loop that panics ended with %v", err)
+		}
+	}
+}
