@@ -17,10 +17,8 @@ const epochSeconds = 1 << 20
 // A rhythm is counted by the second all the same, unless it has a series for one phase in sparsest.
 const sparsest = 4
 
-type rhythm struct {
-	period int32
-	way    load.Way
-}
+// A rhythm has no padding, which would slow a map down.
+type rhythm struct{ period, way int32 }
 
 type series struct {
 	weight             load.Rate
@@ -29,7 +27,7 @@ type series struct {
 
 // tries returns those of a series, each with the least weight.
 func (r rhythm) tries(s *series) load.Tries {
-	return load.Tries{First: s.first, Last: s.last, Period: r.period, Weight: 1, Way: r.way}
+	return load.Tries{First: s.first, Last: s.last, Period: r.period, Weight: 1, Way: load.Way(r.way)}
 }
 
 // setAside keeps a long series for spread, and reports whether it is one.
@@ -39,7 +37,7 @@ func (c *cell) setAside(t *load.Tries, times int64) bool {
 	if !c.spreads || t.Period == 0 || t.Period > longestPeriod || length < fewestTries*t.Period {
 		return false
 	}
-	of := rhythm{t.Period, t.Way}
+	of := rhythm{t.Period, int32(t.Way)}
 	p := c.long[of]
 	if p == nil {
 		p = new(pile[series])
@@ -57,43 +55,49 @@ func (c *cell) epochOf(second int64) int {
 func (c *cell) spread(w *workspace) {
 	span := c.agenda.Span
 	c.steady = make([]load.Traffic, c.epochOf(span.To)+1)
+	hidden, beginning := make([]load.Traffic, len(c.steady)), make([]pile[*series], len(c.steady))
 	for of, list := range c.long {
-		if sparsest*list.count < int(of.period) {
-			for s := range list.all {
+		clear(beginning)
+		for s := range list.all {
+			if sparsest*list.count < int(of.period) {
 				c.agenda.Add(new(of.tries(s)), s.weight)
+			} else {
+				beginning[c.epochOf(max(int64(s.first), span.From))].add(s)
 			}
-			delete(c.long, of)
+		}
+		w.going = w.going[:0]
+		for epoch := range c.steady {
+			from := span.From&-load.PageSeconds + int64(epoch)*epochSeconds
+			part := keyset.Span{From: max(from, span.From), To: min(from+epochSeconds, span.To)}
+			w.going = slices.DeleteFunc(w.going, func(s series) bool { return int64(s.last) < part.From })
+			for s := range beginning[epoch].all {
+				w.going = append(w.going, **s)
+			}
+			mean, fullest := c.spreadRhythm(w, of, part)
+			c.steady[epoch][of.way-1] += mean
+			hidden[epoch][of.way-1] += max(fullest-mean, 0)
 		}
 	}
-	for epoch := range c.steady {
-		from := span.From&-load.PageSeconds + int64(epoch)*epochSeconds
-		part := keyset.Span{From: max(from, span.From), To: min(from+epochSeconds, span.To)}
-		var hidden load.Traffic
-		for of, list := range c.long {
-			mean, fullest := c.spreadRhythm(w, of, list, part)
-			c.steady[epoch][of.way-1] += mean
-			hidden[of.way-1] += max(fullest-mean, 0)
-		}
-		for transport, rate := range hidden.Lanes(load.All) {
+	for _, ofEpoch := range hidden {
+		for transport, rate := range ofEpoch.Lanes(load.All) {
 			c.hidden[transport] = max(c.hidden[transport], rate)
 		}
 	}
 	c.long = nil
 }
 
-// spreadRhythm returns the load of the series that it has not put on the agenda.
-func (c *cell) spreadRhythm(
-	w *workspace, of rhythm, list *pile[series], span keyset.Span,
-) (mean, fullest load.Rate) {
+// spreadRhythm takes the series that are going in a span, and returns the load of those that it has not put on the
+// agenda.
+func (c *cell) spreadRhythm(w *workspace, of rhythm, span keyset.Span) (mean, fullest load.Rate) {
 	const deviations = 5
+	if len(w.going) == 0 {
+		return 0, 0
+	}
 	w.phases = append(w.phases, make([]load.Rate, max(int(of.period)-len(w.phases), 0))...)
-	phases, total := w.phases, load.Rate(0)
-	going := slices.Grow(w.going[:0], list.count)
-	for s := range list.all {
-		if int64(s.first) < span.To && int64(s.last) >= span.From {
-			phases[s.phase] += s.weight
-			going, total = append(going, s), total+s.weight
-		}
+	phases, going, total := w.phases, w.going, load.Rate(0)
+	for _, s := range going {
+		phases[s.phase] += s.weight
+		total += s.weight
 	}
 	var crowded load.Rate
 	if usual := (total / load.Rate(of.period)).Whole(); sparsest*usual > c.grain {
@@ -101,7 +105,7 @@ func (c *cell) spreadRhythm(
 		crowded = load.Rate(usual+deviations*(variance.Sqrt(variance).Int64()+c.grain)) * load.PerSecond
 	}
 	for _, s := range going {
-		t := of.tries(s)
+		t := of.tries(&s)
 		t.First, t.Last = int32(t.From(span.From)), min(t.Last, int32(span.To-1))
 		if phases[s.phase] > crowded {
 			c.agenda.Add(&t, s.weight)
@@ -113,7 +117,5 @@ func (c *cell) spreadRhythm(
 	for _, s := range going {
 		phases[s.phase] = 0
 	}
-	clear(going)
-	w.going = going
 	return mean, fullest
 }
