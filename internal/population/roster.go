@@ -56,6 +56,8 @@ type Roster struct {
 	cacheIDs map[string]int
 	caches   map[int]tableRow
 
+	// firstCaches holds the first of drawnCaches with each remainder, and is quicker to read.
+	firstCaches  [1 << 12]atomic.Pointer[drawnCache]
 	drawnCaches  sync.Map  // index to *drawnCache
 	variants     *sync.Map // variant to *profile.Profile
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]

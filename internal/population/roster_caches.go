@@ -50,7 +50,7 @@ func (r *Roster) findCacheID(id string) (index int, ok bool) {
 // drawnCache is a resolver that is somebody's upstream, with the greatest Depth of its behaviours.
 type drawnCache struct {
 	Resolver
-	depth int
+	index, depth int
 }
 
 // Cache returns the resolver at an index that is among somebody's Upstreams. It may be opaque,
@@ -77,6 +77,10 @@ func (r *Roster) Depth(b *Behaviour) (depth int, err error) {
 }
 
 func (r *Roster) cache(index int) (*drawnCache, error) {
+	first := &r.firstCaches[uint(index)%uint(len(r.firstCaches))]
+	if cache := first.Load(); cache != nil && cache.index == index {
+		return cache, nil
+	}
 	if drawn, ok := r.drawnCaches.Load(index); ok {
 		return drawn.(*drawnCache), nil
 	}
@@ -84,7 +88,7 @@ func (r *Roster) cache(index int) (*drawnCache, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache := new(drawnCache)
+	cache := &drawnCache{index: index}
 	s.Draw(i, &cache.Resolver)
 	for k := range cache.Behaviours {
 		depth, err := r.Depth(&cache.Behaviours[k])
@@ -94,5 +98,6 @@ func (r *Roster) cache(index int) (*drawnCache, error) {
 		cache.depth = max(cache.depth, depth)
 	}
 	r.drawnCaches.Store(index, cache)
+	first.CompareAndSwap(nil, cache)
 	return cache, nil
 }

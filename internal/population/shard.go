@@ -117,23 +117,23 @@ func (s *Shard) Draw(i int, r *Resolver) {
 	s.applyPromises(i, &d, r)
 }
 
-// DrawIf is Draw for a caller that needs only some resolvers, and reports whether this is one of them.
-// When wanted sees r, no promise is kept yet, and its anchors, installs, outages and restarts may be another's.
-// No promise changes a resolver's software, users, upstreams or site.
-func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
+// Outline is the cheap half of Draw. No promise is kept yet, and r's anchors, installs, outages and restarts may be
+// another's. No promise changes a resolver's software, users, upstreams or site.
+func (s *Shard) Outline(i int, r *Resolver) {
 	d := s.drawing(i, s.Key(i))
 	d.settingsOf(r)
 	s.roster.meetCaches(r)
-	switch {
-	case !wanted():
-		return false
-	case r.Opaque, r.Changing:
+}
+
+// Complete is the other half.
+func (s *Shard) Complete(i int, r *Resolver) {
+	d := s.drawing(i, r.Key)
+	if r.Opaque || r.Changing {
 		d.resolver(r)
-	default:
+	} else {
 		d.schedules(&r.Behaviours[0])
 	}
 	s.applyPromises(i, &d, r)
-	return true
 }
 
 func (s *Shard) applyPromises(i int, d *drawing, r *Resolver) {

@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
-func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
+func TestAnOutlineShowsAndLeadsToWhatDrawGives(t *testing.T) {
 	whole := cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{})}
 	early := cmpopts.IgnoreFields(population.Behaviour{}, "Anchors", "Installs", "Outages",
 		"Restarts",
@@ -27,14 +27,16 @@ func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
 		var want, got population.Resolver
 		for i := range min(shard.Len(), 60) {
 			shard.Draw(i, &want)
-			wanted := shard.DrawIf(i, &got, func() bool {
-				if diff := cmp.Diff(want, got, whole, early); diff != "" {
-					t.Fatalf("seed %d, resolver %d, when asked: %s", seed, i, diff)
-				}
-				return i%3 > 0
-			})
-			if wanted != (i%3 > 0) || wanted && !cmp.Equal(want, got, whole) {
-				t.Fatalf("seed %d, resolver %d, wanted %t: %s", seed, i, wanted, cmp.Diff(want, got, whole))
+			shard.Outline(i, &got)
+			if diff := cmp.Diff(want, got, whole, early); diff != "" {
+				t.Fatalf("seed %d, resolver %d, in outline: %s", seed, i, diff)
+			}
+			if i%3 == 0 {
+				continue
+			}
+			shard.Complete(i, &got)
+			if diff := cmp.Diff(want, got, whole); diff != "" {
+				t.Fatalf("seed %d, resolver %d: %s", seed, i, diff)
 			}
 		}
 	}

@@ -32,8 +32,11 @@ func (z *zipf) whole() int64 { return z.weights[len(z.weights)-1] }
 
 // pick draws a rank, from 1.
 func (z *zipf) pick(key draw.Key) int64 {
-	end, _ := slices.BinarySearch(z.weights, key.Below(0, z.whole())+1)
-	return z.ranks[end-1] + 1 + key.Below(1, z.ranks[end]-z.ranks[end-1])
+	lot, bucket := key.Below(0, z.whole()), 0
+	for left := len(z.weights); left > 1; left -= left / 2 { // A search that does not branch on the lot.
+		bucket += left / 2 & int((z.weights[bucket+left/2]-lot-1)>>63)
+	}
+	return z.ranks[bucket] + 1 + key.Below(1, z.ranks[bucket+1]-z.ranks[bucket])
 }
 
 // portion is a rank's part of a total. As differences of running sums, the portions add up exactly.

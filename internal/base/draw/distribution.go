@@ -40,7 +40,8 @@ func hazard(ppb int64) int64 {
 
 // standardExponential maps uniform bits to an exponential of mean 1.
 func standardExponential(uniform uint64) Fixed {
-	return max(64*One-Log2(uniform|1), 1).Mul(ln2)
+	high, low := bits.Mul64(uint64(max(64*One-Log2(uniform|1), 1)), uint64(ln2))
+	return Fixed(high<<places | low>>places)
 }
 
 // standardNormal maps uniform bits to a standard normal by the Box-Muller transform.

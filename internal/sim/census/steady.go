@@ -94,7 +94,8 @@ func (c *cell) spreadRhythm(w *workspace, of rhythm, span keyset.Span) (mean, fu
 		return 0, 0
 	}
 	w.phases = append(w.phases, make([]load.Rate, max(int(of.period)-len(w.phases), 0))...)
-	phases, going, total := w.phases, w.going, load.Rate(0)
+	phases, going := w.phases, w.going
+	var total load.Rate
 	for _, s := range going {
 		phases[s.phase] += s.weight
 		total += s.weight

@@ -86,7 +86,12 @@ func (t *Taker) Take(shard *population.Shard) ([]byte, error) {
 		return false
 	}
 	for i := range shard.Len() {
-		counted, behaviours := shard.DrawIf(i, &t.drawn, sampled), len(t.drawn.Behaviours)
+		shard.Outline(i, &t.drawn)
+		counted := sampled()
+		if counted {
+			shard.Complete(i, &t.drawn)
+		}
+		behaviours := len(t.drawn.Behaviours)
 		t.sheet.candidates = max(t.sheet.candidates, behaviours)
 		t.sheet.opaque = t.sheet.opaque || t.drawn.HasCandidates()
 		narrowing, err := t.narrowing()

@@ -68,7 +68,7 @@ func (g *gambler) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*
 		was := shardRecords{job: j, player: newPlayer(ctx, g.scene)}
 		is := shardRecords{job: j, player: newPlayer(ctx, other)}
 		for i := 0; err == nil && i < shard.Len(); i++ {
-			shard.DrawIf(i, &was.drawn, func() bool { return false })
+			shard.Outline(i, &was.drawn)
 			if shard.Index(i) != cache && !j.dependsOn(&was.drawn, cache) {
 				continue
 			}

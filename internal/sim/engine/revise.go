@@ -138,6 +138,7 @@ func (r *replay) take(rows *population.Shard) (identity [32]byte, _ error) {
 		count(i)
 		t.rows = append(t.rows, replayed{rows.Index(i), slices.Clone(t.row)})
 	})
+	t.identify(rows)
 	return t.identity, err
 }
 

@@ -57,7 +57,7 @@ type changedStakes struct {
 func (c *changedStakes) add(shard *population.Shard) {
 	var drawn population.Resolver
 	for i := range shard.Len() {
-		shard.DrawIf(i, &drawn, func() bool { return false })
+		shard.Outline(i, &drawn)
 		c.rows = append(c.rows, shard.Index(i))
 		if drawn.Users > 0 {
 			c.own = append(c.own, stake{Index: shard.Index(i), Users: drawn.Users})

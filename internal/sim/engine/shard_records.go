@@ -61,7 +61,9 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 		s.who[i] = who{s.drawn.Key, s.drawn.Users}
 		judged(i)
 	}
-	s.identify(shard)
+	if first < phases {
+		s.identify(shard)
+	}
 	return nil
 }
 
@@ -69,7 +71,7 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 func (s *shardRecords) lineUp(shard *population.Shard) []int {
 	overloaded := s.player.Scene.Shares.NextDropAnywhere(keyset.Always) != keyset.Never
 	for i := range shard.Len() {
-		shard.DrawIf(i, &s.drawn, func() bool { return false })
+		shard.Outline(i, &s.drawn)
 		s.lineup.Add(s.job.root, &s.drawn, overloaded)
 	}
 	return s.lineup.Take()

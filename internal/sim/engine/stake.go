@@ -35,7 +35,7 @@ func (c *stakeCount) do(_ context.Context, t *thread, position int) (any, error)
 	least := int64(1)
 	return some, t.eachShard(position, func(shard *population.Shard) error {
 		for i := range shard.Len() {
-			shard.DrawIf(i, &t.drawn, func() bool { return false })
+			shard.Outline(i, &t.drawn)
 			if t.drawn.Users >= least {
 				some.Own = append(some.Own, stake{Index: shard.Index(i), Users: t.drawn.Users})
 			}

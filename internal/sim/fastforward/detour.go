@@ -20,6 +20,9 @@ type passage struct {
 type passages struct {
 	of       *Scene
 	byErrand map[errandIn]*[8]passage
+	// last holds those of lastErrand. Like resolvers come together, and hashing an errand is slow.
+	lastErrand errandIn
+	last       *[8]passage
 }
 
 // An errandIn has the World too, since the same errand may meet other sites in another layout.
@@ -47,15 +50,16 @@ func (p *Player) answeredUntil(span keyset.Span) int64 {
 func (p *Player) knownPassages() *[8]passage {
 	const mostErrands = 1 << 10
 	if p.passages.of != p.Scene || len(p.passages.byErrand) == mostErrands {
-		p.passages = passages{p.Scene, map[errandIn]*[8]passage{}}
+		p.passages = passages{of: p.Scene, byErrand: map[errandIn]*[8]passage{}}
 	}
-	errand := errandIn{p.r.World, p.r.UsualErrand()}
-	known := p.passages.byErrand[errand]
-	if known == nil {
-		known = new([8]passage)
-		p.passages.byErrand[errand] = known
+	all := &p.passages
+	if errand := (errandIn{p.r.World, p.r.UsualErrand()}); errand != all.lastErrand {
+		if all.byErrand[errand] == nil {
+			all.byErrand[errand] = new([8]passage)
+		}
+		all.lastErrand, all.last = errand, all.byErrand[errand]
 	}
-	return known
+	return all.last
 }
 
 func (p *Player) passageAt(now int64, known *[8]passage) passage {

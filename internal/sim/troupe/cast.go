@@ -103,7 +103,7 @@ func (t *Troupe) callPortion(portion Portion, c *call) error {
 	from, to := shard.Len()*portion.From/len(t.shards), shard.Len()*portion.To/len(t.shards)
 	roles := make([]role, 0, to-from)
 	for i := from; i < to; i++ {
-		shard.DrawIf(i, &drawn, func() bool { return false })
+		shard.Outline(i, &drawn)
 		if len(drawn.Behaviours) == 0 && t.Lottery.Most {
 			c.unknown += resolver.MostOfUnknown(drawn.Users)
 		}
