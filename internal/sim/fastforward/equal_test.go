@@ -86,6 +86,15 @@ func TestSkippingPassesOverNoDate(t *testing.T) {
 	}
 }
 
+// In each a run of lost or of delivered fetches ends before the plan's start, where a mend is due.
+func TestCoastingToAMendAtTheStartPassesOverNoDate(t *testing.T) {
+	for _, seed := range []uint64{290121878, 290122454, 290127140, 290131046} {
+		if _, err := compare(t, caseOf(seed), seed); err != nil {
+			t.Errorf("case %d: %v", seed, err)
+		}
+	}
+}
+
 func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
 	testsize.Long(t)
 	var looks atomic.Int64

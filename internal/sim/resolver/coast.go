@@ -149,10 +149,11 @@ func (c *Class) IgnoresOldTimes() bool {
 // Routine returns until when the only Life events of a resolver with some Shape are notices, surveys, its Agenda and
 // its Looks.
 func (r *Resolver) Routine(now int64, s *Shape) int64 {
-	if r.due.own == 0 { // It would lose its Shape on the way.
-		return r.due.unscheduled
+	until := r.due.unscheduled
+	if r.due.own != 0 { // Otherwise it would lose its Shape on the way.
+		until = max(until, r.due.own)
 	}
-	return min(max(r.due.own, r.due.unscheduled), r.nextDate(now, s))
+	return min(until, r.nextDate(now, s))
 }
 
 // NextSurvey returns when a resolver of that shape next notes how the root stands. The cue of that is Noticed, but
