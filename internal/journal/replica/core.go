@@ -83,15 +83,16 @@ type Core struct {
 	knownRoster uint64 // the latest version that anybody has said is committed
 	listened    int    // the ticks since the first message arrived, which counts as one
 
-	ticks    int
-	led      int // the last tick at which it knew of a leader
-	timer    electionTimer
-	ballot   []byte // its last request for a vote or a pre-vote
-	ousting  ousting
-	headway  headway
-	requests requests
-	download *download
-	mending  mending
+	ticks      int
+	led        int // the last tick at which it knew of a leader
+	lastLeader uint64
+	timer      electionTimer
+	ballot     []byte // its last request for a vote or a pre-vote
+	ousting    ousting
+	headway    headway
+	requests   requests
+	download   *download
+	mending    mending
 
 	applied, appliedTerm uint64
 	reached              atomic.Uint64 // is raised to an entry before anything shows it
@@ -117,7 +118,7 @@ type peer struct {
 	marked uint64 // the latest index at which a process of this name has caught up
 	twin   uint64 // the last boot that was ignored for that one's sake
 
-	yieldedIn uint64 // the last term for which this replica let that one stand first
+	metIn uint64 // the last term for which this replica let that one stand first, or hurried to be first
 
 	withheld withheld
 	standing standing
@@ -244,8 +245,8 @@ func (c *Core) Tick() {
 	if c.listened > 0 {
 		c.listened++
 	}
-	if c.raft.BasicStatus().Lead != raft.None {
-		c.led = c.ticks
+	if leader := c.raft.BasicStatus().Lead; leader != raft.None {
+		c.led, c.lastLeader = c.ticks, leader
 	}
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()

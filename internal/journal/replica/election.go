@@ -109,22 +109,39 @@ func (c *Core) noteElection(m *raftpb.Message, data []byte) {
 	}
 }
 
-// yield lets a rival that asks for pre-votes stand first, if it would get this replica's. Where an exchange takes long,
-// both would otherwise stand before either has heard of the other, and split the votes. Of two equals that are both
-// asking, the lower ID goes on. A rival may be deaf, so it gets one such chance in a term.
-func (c *Core) yield(rival *peer, m *raftpb.Message) {
+// meetRival takes a request for a pre-vote. Where an exchange takes long, two replicas would both stand before either
+// has heard of the other, and split the votes. So the one with the longer log goes first, or else the one that is
+// already asking, or else the lower ID.
+func (c *Core) meetRival(rival *peer, m *raftpb.Message) {
 	state, last := c.raft.BasicStatus(), c.store.lastIndex()
 	lastTerm, _ := c.store.Term(last) // Memory does not fail.
 	ahead := cmp.Or(cmp.Compare(m.GetLogTerm(), lastTerm), cmp.Compare(m.GetIndex(), last))
 	if state.RaftState == raft.StatePreCandidate && !c.timer.yielding {
 		ahead = cmp.Or(ahead, cmp.Compare(c.id, rival.id))
 	}
-	wait := c.exchangeTicks()
-	if wait == 0 || ahead < 0 || m.GetTerm() <= max(state.GetTerm(), rival.yieldedIn) || state.Lead == c.id {
-		return
+	switch {
+	case c.exchangeTicks() == 0 || m.GetTerm() <= max(state.GetTerm(), rival.metIn) || state.Lead == c.id:
+	case ahead >= 0:
+		c.yield(rival)
+	case state.RaftState == raft.StateFollower && state.Lead == raft.None && !c.timer.yielding && !c.isSlow(c.saving.took):
+		rival.metIn, c.timer.due = m.GetTerm(), c.timer.silence
 	}
-	rival.yieldedIn, c.timer.yielding = m.GetTerm(), true
-	c.timer.due = max(c.timer.due, c.timer.silence+wait+canvassTicks+c.cfg.Random.IntN(electionTicks/2))
+}
+
+// yield lets a rival stand first. It may be deaf, so it gets one such chance in a term.
+func (c *Core) yield(rival *peer) {
+	next, wait := c.raft.BasicStatus().GetTerm()+1, c.exchangeTicks()
+	if wait > 0 && rival.metIn < next {
+		rival.metIn, c.timer.yielding = next, true
+		c.timer.due = max(c.timer.due, c.timer.silence+wait+canvassTicks+c.cfg.Random.IntN(electionTicks/2))
+	}
+}
+
+// heedsPreVote reports whether a pre-vote may count now. That of a slow disk comes long before its vote would, so the
+// quick ones are given an election by themselves first. The next repeat of the request brings it again.
+func (c *Core) heedsPreVote(from *peer) bool {
+	wait := c.exchangeTicks()
+	return !c.timer.yielding && (wait == 0 || !c.isSlow(from.writeTicks) || c.ticks-c.led > 2*electionTicks+wait)
 }
 
 func (c *Core) forgetLeader() { c.stopOn(c.raft.ForgetLeader()) }
@@ -139,7 +156,11 @@ func (c *Core) noteLeadership(from *peer, m *raftpb.Message) {
 		if from.id == state.Lead && m.GetTerm() > state.GetTerm() {
 			c.forgetLeader() // It has stepped down.
 		}
-		c.yield(from, m)
+		c.meetRival(from, m)
+	case m.GetType() == raftpb.MsgPreVoteResp && m.GetReject() && m.GetTerm() <= state.GetTerm():
+		if state.RaftState == raft.StatePreCandidate && !c.isSlow(from.writeTicks) { // Its log is longer.
+			c.yield(from)
+		}
 	}
 }
 

@@ -16,10 +16,12 @@ type timedScript struct {
 	takes    map[string]int
 	due      map[int][]func()
 	down     map[string]bool
+	ways     func(replica.Message) []int // what each copy of a message takes
 }
 
 func newTimedScript(t *testing.T, names string) *timedScript {
 	s := &timedScript{takes: map[string]int{}, due: map[int][]func(){}, down: map[string]bool{}}
+	s.ways = func(replica.Message) []int { return []int{s.way} }
 	s.script = newScriptWith(t, names, func(cfg *replica.CoreConfig) {
 		name := cfg.Identity.Name
 		cfg.RoundTrip = func(string) time.Duration { return time.Duration(2*s.way) * replica.TickInterval }
@@ -59,9 +61,11 @@ func (s *timedScript) carry() {
 	for len(s.flying) > 0 {
 		m := s.flying[0]
 		s.flying = s.flying[1:]
-		if !s.down[m.To] {
-			s.after(s.way, m.To, func() { check(s.t, s.actors[m.To].Receive(m)) })
-			check(s.t, s.actors[m.To].Flush())
+		for _, ticks := range s.ways(m) {
+			if !s.down[m.To] {
+				s.after(ticks, m.To, func() { check(s.t, s.actors[m.To].Receive(m)) })
+				check(s.t, s.actors[m.To].Flush())
+			}
 		}
 	}
 }

@@ -13,3 +13,14 @@ func Queued(messages []Message) []Message {
 	}
 	return s.queue
 }
+
+// Lanes lists the connections that a message takes.
+func Lanes(m Message) []string {
+	switch {
+	case m.bulk:
+		return []string{"bulk"}
+	case m.urgent:
+		return []string{"control", "bulk"}
+	}
+	return []string{"control"}
+}

@@ -24,17 +24,21 @@ func (c *Core) tripTicks() (most int) {
 }
 
 // quorumWriteTicks is how long a write takes on the slowest disk that a majority cannot do without.
-// Voters that are silent are of no help.
+// Voters that are silent are of no help, and a leader is known to be so sooner than any other.
 func (c *Core) quorumWriteTicks() int {
 	voters, took := c.store.roster.Names(Voter), []int{c.saving.took}
 	for _, p := range c.others(voters) {
-		if p.boot != 0 && c.ticks-p.heard < 2*greetingTicks {
+		gone := p.id == c.lastLeader && p.heard < c.led && c.led < c.ticks
+		if p.boot != 0 && c.ticks-p.heard < 2*greetingTicks && !gone {
 			took = append(took, p.writeTicks)
 		}
 	}
 	slices.Sort(took)
 	return took[min(len(voters)/2, len(took)-1)]
 }
+
+// isSlow reports whether a majority could save an entry well before a disk whose writes take so long.
+func (c *Core) isSlow(writeTicks int) bool { return writeTicks > c.quorumWriteTicks()+c.tripTicks() }
 
 // exchangeTicks allows for two round trips with a majority that writes in each, or for one that is held up by a lost
 // packet and an earlier write.

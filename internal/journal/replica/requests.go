@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -39,8 +41,8 @@ type lastSent struct {
 // proposal is an entry on its way into the log.
 //
 // It is applied at most once, without any replicated record of past proposals. Each attempt names a term,
-// and only the leader of that term appends it, once. When an entry of a later term is applied first,
-// the attempt is lost for certain, and only then is another term tried.
+// and only the leader of that term appends it, once. A later term is tried only once its leader's log
+// is known to lack all earlier attempts.
 type proposal struct {
 	serial uint64
 	kind   entryKind
@@ -140,7 +142,7 @@ func (c *Core) submitRequests() {
 	}
 	now, resend := lastSent{term: state.GetTerm(), tick: c.ticks}, resendTicks+2*c.tripTicks()
 	for _, p := range c.requests.proposals {
-		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
+		lost := p.sent.term < c.appliedTerm || p.sent.term == 0 || c.leaderLacks(p, now.term)
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resend
 		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
@@ -159,6 +161,20 @@ func (c *Core) submitRequests() {
 			}
 		}
 	}
+}
+
+// leaderLacks reports whether the log has reached the present term without an earlier attempt of a proposal.
+// A new attempt can then be committed only with that very log.
+func (c *Core) leaderLacks(p *proposal, term uint64) bool {
+	last := c.store.lastIndex()
+	if lastTerm, _ := c.store.Term(last); p.sent.term >= term || lastTerm != term || p.kind == changeEntry {
+		return false
+	}
+	unapplied, _ := c.store.Entries(c.applied+1, last+1, math.MaxUint64) // None of these has been compacted.
+	return !slices.ContainsFunc(unapplied, func(e *raftpb.Entry) bool {
+		logged, _ := decodeEntry(e.GetData())
+		return logged.boot == c.boot && logged.serial == p.serial
+	})
 }
 
 func (c *Core) submit(leader uint64, p *proposal) {

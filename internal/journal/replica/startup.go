@@ -153,7 +153,7 @@ func (c *Core) screenGrant(p *peer, m *raftpb.Message, suspect bool) {
 	if m.GetType() == raftpb.MsgPreVoteResp {
 		wanted++
 	}
-	if m.GetTerm() != wanted || m.GetType() == raftpb.MsgPreVoteResp && c.timer.yielding {
+	if m.GetTerm() != wanted || m.GetType() == raftpb.MsgPreVoteResp && !c.heedsPreVote(p) {
 		return
 	}
 	p.withheld.grant = m
