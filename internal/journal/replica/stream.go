@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 )
@@ -79,7 +80,13 @@ func (s *sender) post(ctx context.Context) (answered bool, err error) {
 	body, pipe := io.Pipe()
 	context.AfterFunc(ctx, func() { _ = body.Close() }) // It cannot fail.
 	go p.write(ctx, pipe, first)
-	answered, err = p.read(ctx, body)
+	calling := ctx
+	if s.brief { // Each needs new handshakes, which take most of the wait from afar, but show that the machine is up.
+		calling = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			ConnectDone: func(string, string, error) { first.overdue.Reset(postTimeout) },
+		})
+	}
+	answered, err = p.read(calling, body)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
