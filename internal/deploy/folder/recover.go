@@ -88,7 +88,7 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 	if err != nil || r.DryRun {
 		return result, err
 	}
-	if err := install(best, dirs, s.Era); err != nil {
+	if err := f.install(best, dirs, s.Layout); err != nil {
 		return result, err
 	}
 	return result, f.reissueReplicas(s, journal.KeysOf(ledger.Revocations()))
@@ -211,21 +211,46 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	return encoded, nil
 }
 
-// install puts the draft in the place of its original. Every old file is kept under another name.
-func install(best survivor, dirs []string, era int) error {
+// install sets the other survivors' files aside, and then puts the draft in the place of its original.
+// Where a link leads to one of those, an empty file takes its place, so that the replica stays on its volume.
+func (f *Folder) install(best survivor, dirs []string, layout config.Layout) error {
+	suffix := fmt.Sprint(asideSuffix, layout.Era)
+	chosen, err := os.Stat(journalIn(best.dir))
+	if err != nil {
+		return err
+	}
 	for _, dir := range dirs {
-		path := filepath.Join(dir, replica.FileName)
-		keep := os.Rename
-		if dir == best.dir {
-			keep, path = os.Link, journalIn(dir) // A repeat must find it.
+		path, draft := filepath.Join(dir, replica.FileName), draftFor(dir)
+		if file, err := os.Stat(path); err == nil && os.SameFile(file, chosen) {
+			continue
 		}
-		err := keep(path, fmt.Sprint(path, asideSuffix, era))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+		_, unlinked := os.Readlink(path)
+		owner, err := replica.Inspect(draft)
+		if _, stays := layout.Find(owner.Name); unlinked == nil && err == nil && stays {
+			id := layout.ReplicaIdentity(f.Cluster(), owner.Name)
+			if err := cmp.Or(os.RemoveAll(draft), replica.Create(draft, id)); err != nil {
+				return err
+			}
+			err = replaceJournal(dir, suffix)
+		} else {
+			err = os.Rename(path, path+suffix)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	err := os.Rename(filepath.Join(best.draft, replica.FileName), journalIn(best.dir))
-	return cmp.Or(err, atomicfile.SyncFolder(filepath.Dir(best.draft)))
+	return replaceJournal(best.dir, suffix)
+}
+
+// replaceJournal puts a folder's draft in the place of its file, which it keeps under another name.
+// A repeat finds one of the two there.
+func replaceJournal(dir, suffix string) error {
+	path := journalIn(dir)
+	if err := os.Link(path, path+suffix); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	err := os.Rename(filepath.Join(draftFor(dir), replica.FileName), path)
+	return cmp.Or(err, atomicfile.SyncFolder(filepath.Dir(path)))
 }
 
 func (f *Folder) reissueReplicas(s state, revoked []string) error {

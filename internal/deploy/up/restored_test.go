@@ -16,18 +16,25 @@ func TestARecoveredJournalStaysOnItsVolume(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
 	start(t, "backup", backup, "--data", first).expect(t, 0)
-	start(t, "restore", backup, "--data", dir, "--replicas=3").expect(t, 0)
-	link, target := filepath.Join(dir, "nodes", "replica-1", "journal.db"), filepath.Join(t.TempDir(), "volume.db")
-	must.Have(0, os.Rename(link, target))
-	must.Have(0, os.Symlink(target, link))
-	for _, lost := range []string{"replica-2", "replica-3"} {
+	start(t, "restore", backup, "--data", dir, "--replicas=5").expect(t, 0)
+	targets := map[string]string{}
+	for _, survivor := range []string{"replica-1", "replica-4"} { // Only one of them is chosen.
+		link := filepath.Join(dir, "nodes", survivor, "journal.db")
+		targets[link] = filepath.Join(t.TempDir(), "volume.db")
+		must.Have(0, os.Rename(link, targets[link]))
+		must.Have(0, os.Symlink(targets[link], link))
+	}
+	for _, lost := range []string{"replica-2", "replica-3", "replica-5"} {
 		must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes", lost)))
 	}
 	start(t, "cluster", "recover", dir).expect(t, 0)
-	if !os.SameFile(must.Have(os.Stat(link)), must.Have(os.Stat(target))) {
-		t.Error("the link was replaced")
-	}
 	start(t, "report", "first", "--data", dir).expect(t, 0)
+	for link, target := range targets {
+		if !os.SameFile(must.Have(os.Stat(link)), must.Have(os.Stat(target))) {
+			t.Errorf("%s is no longer a link", link)
+		}
+		must.Have(os.Stat(target + ".before-recovery-1"))
+	}
 }
 
 func TestARestoredReplicaKnowsThatItsJournalHasBegun(t *testing.T) {
