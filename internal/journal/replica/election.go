@@ -119,11 +119,12 @@ func (c *Core) meetRival(rival *peer, m *raftpb.Message) {
 	if state.RaftState == raft.StatePreCandidate && !c.timer.yielding {
 		ahead = cmp.Or(ahead, cmp.Compare(c.id, rival.id))
 	}
+	waits := state.RaftState == raft.StateFollower && state.Lead == raft.None && !c.timer.yielding
 	switch {
 	case c.exchangeTicks() == 0 || m.GetTerm() <= max(state.GetTerm(), rival.metIn) || state.Lead == c.id:
 	case ahead >= 0:
 		c.yield(rival)
-	case state.RaftState == raft.StateFollower && state.Lead == raft.None && !c.timer.yielding && !c.isSlow(c.saving.took):
+	case waits && !c.isSlow(c.saving.took):
 		rival.metIn, c.timer.due = m.GetTerm(), c.timer.silence
 	}
 }
