@@ -38,7 +38,8 @@ func failover(t *testing.T, seed uint64) int {
 	s.way, s.takes[s.members[1+random.IntN(4)]] = 2, 40
 	s.lossyWays(random, 0.01)
 	for range 100 + random.IntN(40) {
-		if s.tick(); random.IntN(4) == 0 {
+		s.tick()
+		if random.IntN(4) == 0 {
 			s.actors["A"].Propose(fmt.Append(nil, s.now), func(any, error) {})
 		}
 	}
@@ -93,7 +94,8 @@ func TestASlowDisksPreVoteCostsNoElection(t *testing.T) {
 		}
 		s.tick()
 		s.down["A"] = true
-		if s.write("C"); s.actors["C"].Status().Term != term+1 {
+		s.write("C")
+		if s.actors["C"].Status().Term != term+1 {
 			t.Errorf("with seed %d, term %d has become %+v", seed, term, s.actors["C"].Status())
 		}
 	}
