@@ -18,7 +18,8 @@ func (r *Rehearsal) hold(
 		return r.Job.Conduct(ctx, p, Conductor{}) // There is nothing to simulate.
 	}
 	keys := r.Job.legKeys(p)
-	kept := r.Job.furthered(&Play{ShortFrom: p.ShortFrom, Hopeless: p.Hopeless}, fetch[leg](ctx, r.Shelf, keys...))
+	unplayed := &Play{Lottery: p.Lottery, ShortFrom: p.ShortFrom, Hopeless: p.Hopeless}
+	kept := r.Job.furthered(unplayed, fetch[leg](ctx, r.Shelf, keys...))
 	p = r.onTrail(ctx, r.Job.furthered(p, kept.Legs), keys)
 	shelved := kept.finished()
 	shelve := func(p *Play) {

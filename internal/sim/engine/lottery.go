@@ -26,6 +26,16 @@ func usualBudget(resolvers int, limited bool) int64 {
 	return always + eachWithoutLimits*int64(resolvers)
 }
 
+// budgetOf returns a lottery's first. That of a search is small, for the sake of its many no-gos. But further lotteries
+// follow a go and seldom break it, so asking as often whether one has would be much of their work.
+func (j *Job) budgetOf(l load.Lottery) int64 {
+	const more = 16
+	if usual := usualBudget(j.roster.Len(), true); j.stopsEarly && l.Number > 0 && j.budget < usual {
+		return min(more*j.budget, usual)
+	}
+	return j.budget
+}
+
 // A holding takes a Play on. Until a query is dropped, it passes over the time in which no site is short, and later
 // over calms (calm.go). Each time that its budget runs out, it gets as much again if the run may still be a go.
 type holding struct {
@@ -73,7 +83,7 @@ func (h *holding) run(ctx context.Context) (*Play, error) {
 
 // resume goes to where the order stands.
 func (h *holding) resume() error {
-	h.midway, h.stopped = midway{Phase: load.Past, Budget: h.Job.budget}, true
+	h.midway, h.stopped = midway{Phase: load.Past, Budget: h.Job.budgetOf(h.order.Lottery)}, true
 	if legs := h.order.Legs; len(legs) > 0 {
 		h.midway = *legs[len(legs)-1].Next
 	}

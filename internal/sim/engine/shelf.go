@@ -88,7 +88,7 @@ func (j *Job) furthered(p *Play, legs []leg) *Play {
 	other := *p
 	other.Legs = nil
 	for phase, leg := range legs[:min(len(legs), p.phases())] {
-		reviewed := leg.Next == nil || leg.Next.Budget != j.budget
+		reviewed := leg.Next == nil || leg.Next.Budget != j.budgetOf(p.Lottery)
 		if other.finished() != phase || reviewed && leg.Hopeless != (p.Hopeless <= phase) {
 			break
 		}
