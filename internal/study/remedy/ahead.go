@@ -43,14 +43,16 @@ func (s *search) tryBesideItsTests(ctx context.Context, c change, isAnswer bool)
 	if err != nil || manifest == nil || !isAnswer || s.strained && !s.hopeful {
 		return s.try(ctx, c)
 	}
+	if s.pollsHopes() {
+		if t, err := s.guess(ctx, c); err != nil || t.isGo() {
+			return t, err
+		}
+	}
 	testing, cancel := context.WithCancel(ctx)
 	context.AfterFunc(s.ahead.ended, cancel)
 	hope, threads := &trial{change: c, manifest: manifest}, threadsFor(s.run.Resolvers)
 	if s.hopeful && s.bars != nil {
-		s.foresee(testing, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
-	}
-	if s.hopeful && s.seedGrain > 0 {
-		threads = pollThreads
+		s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
 	}
 	s.foresee(testing, threads, func(ctx context.Context, f *search) { _, _ = f.trySeeds(ctx, hope, false) })
 	t, err := s.try(ctx, c)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"halvard.example/rollcall/check"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 )
 
@@ -61,7 +62,11 @@ func (s *search) withRoomForAllSeeds(ctx context.Context, hope *trial) (*trial, 
 	if err != nil {
 		return nil, err
 	}
-	return s.examine(ctx, hope.withPlan(s.withAmple(hope.plan, append(reports, hope.own)...)))
+	own, err := s.rehearse(ctx, sweep.Unlimited(hope.plan), hope.manifest, hope.own.Seed) // Its own may be a poll.
+	if err != nil {
+		return nil, err
+	}
+	return s.examine(ctx, hope.withPlan(s.withAmple(hope.plan, append(reports, own)...)))
 }
 
 func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {

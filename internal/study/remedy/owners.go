@@ -23,7 +23,13 @@ func (s *search) mendEveryone(ctx context.Context, from *trial) (*trial, error) 
 		if err != nil {
 			return nil, err
 		}
-		next, err := s.examine(ctx, change{from.plan, slices.Sorted(maps.Keys(tasks)), tasks})
+		more := change{from.plan, slices.Sorted(maps.Keys(tasks)), tasks}
+		if s.pollsHopes() && s.shortOfBarAlone(all) {
+			if futile, err := s.seemsFutile(ctx, all, more); futile || err != nil {
+				return all, err
+			}
+		}
+		next, err := s.examine(ctx, more)
 		if err != nil || next == nil || next == all {
 			return all, err
 		}

@@ -17,6 +17,9 @@ import (
 // screenSize is about the fewest resolvers that stand for a large population.
 const screenSize = 25_000
 
+// worthwhile is how many times larger a population must be than what stands for it.
+const worthwhile = 8
+
 // tryDates is try for a trial with other dates, which must be a go up to and including a phase.
 // It returns nil for those that miss by far. Most do so in the era that was in trouble, and need not go beyond that.
 func (s *search) tryDates(ctx context.Context, from *trial, p *plan.Plan, through int) (*trial, error) {
@@ -35,7 +38,7 @@ func (s *search) tryDates(ctx context.Context, from *trial, p *plan.Plan, throug
 // missesByFar reports whether a poll has more users too many than chance explains, or a part half as many again.
 func (s *search) missesByFar(p report.Phase) bool {
 	if s.dateGrain > 0 {
-		return p.Limit != nil && room(p) < -s.dateGrain.doubt(p)
+		return s.dateGrain.rulesOut(p)
 	}
 	return p.Limit != nil && room(p) < -p.Limit.Allowed()/2
 }
@@ -43,7 +46,7 @@ func (s *search) missesByFar(p report.Phase) bool {
 // findScreen sets oneIn if the population is large, and the grains if it is to be polled. A part of it must fare as the
 // whole does in the run as it is. It tries larger and larger ones, from the given size on.
 func (s *search) findScreen(ctx context.Context, size int64) error {
-	const growth, worthwhile = 4, 8
+	const growth = 4
 	if s.run.Resolvers >= worthwhile*size && !s.onlyOverload {
 		s.oneIn = polledOneIn
 		return s.findGrains(ctx)

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 
@@ -38,7 +39,7 @@ func TestAPollSpeaksForASeedOnlyWhereChanceCannotHaveDecided(t *testing.T) {
   - {name: slow, count: 20000, users: 2, updates: package, installs: [{at: 5d, anchors: [K1, K2], share: 70%}]}`))
 	s.onlyOverload = false // A go counts as that.
 	if err := s.findScreen(t.Context(), 500); err != nil || s.seedGrain == 0 {
-		t.Fatalf("other seeds are not polled: %v", err)
+		t.Fatalf("only dates are polled, by %d: %v", s.dateGrain, err)
 	}
 	for i := range firstSeeds {
 		seed := s.otherSeed(i)
@@ -50,6 +51,35 @@ func TestAPollSpeaksForASeedOnlyWhereChanceCannotHaveDecided(t *testing.T) {
 				s.margin(got) < spare-2500 || s.margin(got) > spare+2500 {
 				t.Errorf("with %d to spare, run %q is %s by %d", spare, got.Run, got.Decision, s.margin(got))
 			}
+		}
+	}
+}
+
+func TestAnOptionThatPollsHaveFoundIsRehearsed(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	s := newTestSearch(t, fewHours+"sites: [{name: a, udp_per_second: 20}]", groups(pushed+`
+  - {name: sound, count: 10, users: 100000}
+  - {name: bank, count: 12000, users: 3, owner: {zipf: {among: 1000, exponent: 0.5}}, validation: off}`))
+	s.allowance, s.dearPlay = fewestRehearsals, 0
+	result := new(Result)
+	if err := s.findScreen(t.Context(), 100); err != nil || s.seedGrain == 0 {
+		t.Fatalf("only dates are polled, by %d: %v", s.dateGrain, err)
+	}
+	if err := s.pullTogether(t.Context(), levers[:1], result, Query{}); err != nil || len(result.Options) != 1 {
+		t.Fatalf("there are %d options: %v", len(result.Options), err)
+	}
+	o := result.Options[0]
+	if own := o.trial.own; own.Run == "" || own.Decision != report.Go || !sweep.Strained(own) || len(o.Owners) > 800 {
+		t.Errorf("with %d owners, run %q is %s", len(o.Owners), own.Run, own.Decision)
+	}
+	if exact := must.Have(s.trySeedsUnlimited(t.Context(), o.trial)); exact.goes() < o.SeedsWithRoom {
+		t.Errorf("%d seeds are said to have room, but only %d are a go", o.SeedsWithRoom, exact.goes())
+	}
+	for owners, want := range map[int]bool{1: true, len(o.Owners): false} {
+		some := change{s.plan, o.trial.owners[:owners], o.trial.tasks}
+		if futile := must.Have(s.seemsFutile(t.Context(), s.base, some)); futile != want {
+			t.Errorf("asking %d owners seems futile: %t", owners, futile)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	for _, count := range batches {
 		batch := make(luck, count)
 		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
-			if seed := s.otherSeed(len(all) + i); s.hopeful && s.seedGrain > 0 {
+			if seed := s.otherSeed(len(all) + i); s.pollsHopes() {
 				batch[i], err = s.poll(ctx, s.seedGrain, p, t.manifest, seed)
 			} else {
 				batch[i], err = s.rehearse(ctx, p, t.manifest, seed)
@@ -171,6 +171,11 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 		s.show(1, "trying other seeds")
 		if hope := found; s.hopeful && s.dear() && s.bars != nil { // With a margin for them, the seeds seldom fail.
 			s.foresee(ctx, nearlySure, func(ctx context.Context, f *search) { _, _ = f.playHope(ctx, hope) })
+			if s.pollsHopes() { // Nor need the play wait for the rehearsal without overload.
+				s.foresee(ctx, nearlySure, func(ctx context.Context, f *search) {
+					_, _ = f.played(ctx, hope.plan, hope.manifest)
+				})
+			}
 		}
 		others, failure := s.luckOf(ctx, l, found)
 		if failure != nil {

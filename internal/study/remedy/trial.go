@@ -211,7 +211,8 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 		s.paid[t.key] = true
 		s.left--
 	}
-	if err := s.judge(ctx, by, t); err != nil {
+	screened := func(ctx context.Context, seed uint64) (report.Report, error) { return s.screened(ctx, by, t, seed) }
+	if err := s.judge(ctx, t, screened); err != nil {
 		return nil, err
 	}
 	s.trials[t.key] = t
@@ -233,17 +234,17 @@ func (s *search) noteClosest(t *trial) {
 	}
 }
 
+type bySeed func(ctx context.Context, seed uint64) (report.Report, error)
+
 // judge fills in a trial's reports.
-func (s *search) judge(ctx context.Context, by sweep.Manner, t *trial) (err error) {
-	t.own, err = s.onWorstSeed(ctx, func(ctx context.Context, seed uint64) (report.Report, error) {
-		return s.screened(ctx, by, t, seed)
-	})
+func (s *search) judge(ctx context.Context, t *trial, on bySeed) (err error) {
+	t.own, err = s.onWorstSeed(ctx, on)
 	if err != nil {
 		return err
 	}
 	t.Report = t.own
 	for _, b := range slices.Backward(s.bars) {
-		other, err := s.screened(ctx, by, t, b.seed)
+		other, err := on(ctx, b.seed)
 		if err != nil {
 			return err
 		}
@@ -257,9 +258,7 @@ func (s *search) judge(ctx context.Context, by sweep.Manner, t *trial) (err erro
 }
 
 // onWorstSeed returns a report that has the decision on all of the run's seeds.
-func (s *search) onWorstSeed(
-	ctx context.Context, rehearse func(context.Context, uint64) (report.Report, error),
-) (report.Report, error) {
+func (s *search) onWorstSeed(ctx context.Context, rehearse bySeed) (report.Report, error) {
 	reports, decision, err := sweep.UntilDecided(ctx, s.seeds, rehearse)
 	if err != nil {
 		return report.Report{}, err

@@ -108,6 +108,11 @@ func (s *search) findStrain(ctx context.Context) error {
 	if !s.strained || s.base.isGo() {
 		return nil
 	}
+	if s.run.Resolvers >= worthwhile*screenSize {
+		if g, r, err := s.firstPoll(ctx); err != nil || slices.ContainsFunc(r.Phases, g.rulesOut) {
+			return err
+		}
+	}
 	r, err := s.rehearseBy(ctx, sweep.Manner{Keep: true}, sweep.Unlimited(s.plan), s.manifest, s.base.Seed)
 	s.onlyOverload = r.Decision == report.Go
 	return err
