@@ -47,7 +47,7 @@ A `no-go` used to have three full rounds: an interim, the review that ends the p
 
 That is 0.40, against 0.94 before and a target of 0.25. What is left is four passes from the origin: two casts and two rounds. The changed phase, `remove`, begins with a short overload, so its play must be held again.
 
-**Considered and not built:** keeping the part of a leg before the phase's old end, and passing over the rest by a census. A fresh run plays that time, because its troupes are there already. A resumed one would rest on the census's sample instead, so the two could differ, however seldom. Making the fresh run look too would cost it 7%.
+**Considered and not built:** keeping the part of a leg before the phase's old end, and passing over the rest by a census. A fresh run plays that time, because its troupes are there already. A resumed one would rest on the census's sample instead, so the two could differ, however seldom. Making the fresh run look too would cost it 7%. [Trails](trails.md) later did it without a census.
 
 ## Checks
 
