@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/profile"
@@ -98,8 +99,14 @@ func ownTries(p *profile.Profile) load.Rate {
 	return load.Rate(p.Tries) * every(int64(p.Tries)*p.TryGap+p.RetryWhenFailing)
 }
 
+// rateWhenUnanswered is that of a resolver without replies. A course that is made to fail by losing them all stands
+// for any failure, and one that rejects them may send more.
 func rateWhenUnanswered(b *population.Behaviour) load.Rate {
-	return max(ownTries(b.Profile), rateForClients(b, 1))
+	rate := max(ownTries(b.Profile), rateForClients(b, 1))
+	if b.Bounds.From < b.Bounds.To && b.LossPPB == draw.Billion {
+		return max(rate, rateWhenBogus(b))
+	}
+	return rate
 }
 
 // rateWithoutTCP is the queries of a resolver whose truncated replies lead nowhere (queries_without_tcp).
