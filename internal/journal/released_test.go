@@ -25,7 +25,7 @@ var (
 )
 
 // Replicas of two releases share a log during an upgrade, so any difference here forks the journal.
-// The sums are what this test wrote in a checkout of d9cac0c3. Never write them with a later ledger.
+// The sums are what this test wrote in a checkout of 2c2f673d. Never write them with a later ledger.
 func TestReleasedCommandsLeaveWhatTheirReleaseLeft(t *testing.T) {
 	testsize.Long(t)
 	const file = "testdata/released.sums"
@@ -52,15 +52,18 @@ func TestReleasedCommandsLeaveWhatTheirReleaseLeft(t *testing.T) {
 	}
 }
 
-// traceReleased applies a random log. One in four begins in an earlier format.
+// traceReleased applies a random log. The first 200 end in format 5, with the sums that d9cac0c3 wrote, and the others
+// in format 6. One in four begins in an earlier format.
 func traceReleased(trace io.Writer, seed int) {
+	last := min(5+seed/200, 6)
 	w := &releasedLog{Rand: rand.New(rand.NewPCG(uint64(seed), 5)), ledger: journal.NewLedger()}
 	for i := range 200 {
-		c := w.command()
-		c.Format = 5
+		w.format = last
 		if seed%4 == 3 {
-			c.Format = min(5, 1+seed/4%4+i/60)
+			w.format = min(last, last-4+seed/4%4+i/60)
 		}
+		c := w.command()
+		c.Format = w.format
 		encoded := must.Have(json.Marshal(c))
 		outcome := w.ledger.Apply(encoded).(journal.Outcome)
 		must.Have(fmt.Fprintf(trace, "%s\n%t %s\n%s\n", encoded, outcome.Err == nil, outcome.Run.Approval, w.ledger.Kept()))
@@ -69,9 +72,10 @@ func traceReleased(trace io.Writer, seed int) {
 
 const forecastName = "real-forecast-0000000a"
 
-// A releasedLog draws every field that a command of format 5 has.
+// A releasedLog draws every field that a command of a released format has.
 type releasedLog struct {
 	*rand.Rand
+	format int
 	ledger *journal.Ledger
 	sent   []journal.Command
 }
@@ -89,6 +93,9 @@ func (w *releasedLog) maybe(s string) []string { return anyOf(w, nil, nil, []str
 
 func (w *releasedLog) command() journal.Command {
 	c := w.action(w.name())
+	if w.format >= 6 {
+		w.addFormat6(&c)
+	}
 	c.Attempt = anyOf(w, journal.Attempt{}, journal.Attempt{Intent: fmt.Sprint(len(w.sent)), Since: w.ledger.Version()})
 	if len(w.sent) > 0 && w.oneIn(4) {
 		c = w.sent[max(0, len(w.sent)-1-w.IntN(6))]
@@ -126,6 +133,9 @@ func (w *releasedLog) outline(inputs journal.Inputs, saved int) journal.Outline 
 	inputs.Plan = strings.Join(steps, ",")
 	if w.oneIn(10) {
 		inputs.Model = "2"
+	}
+	if w.format >= 6 && w.oneIn(6) {
+		inputs.Model = "6"
 	}
 	o := outline(inputs)
 	o.Users = anyOf[int64](w, 10, 10, 5, 20)
@@ -248,4 +258,69 @@ func (w *releasedLog) write(run journal.Run) journal.Command {
 		journal.Command{Approve: &journal.Approve{Step: next, Seal: run.Approval, Reason: w.reason(), TakeBack: w.oneIn(5)}},
 		journal.Command{Observe: &journal.Observe{Of: run.Inputs, Signals: signals, Logs: logs, KnownLogs: w.IntN(2)}},
 		journal.Command{Watched: &journal.Watched{Of: run.Position(), Looks: report.Watch{look}}})
+}
+
+func (w *releasedLog) addFormat6(c *journal.Command) {
+	run, _ := w.ledger.Run(c.Run)
+	history, _ := w.ledger.History(c.Run)
+	c.Issuer = anyOf(w, "", "authority", "authority", "authority", "second3")
+	if (c.Amend != nil || c.Observe != nil || c.Watched != nil) && !w.oneIn(4) {
+		c.Shown = journal.Shown{
+			Seal: anyOf(w, run.Approval, run.Approval, "old"), Entries: len(history.Entries) - anyOf(w, 0, 0, 3),
+			Before: w.found(), After: w.review(), Unknown: w.oneIn(9),
+		}
+	}
+	switch {
+	case c.Recover:
+		c.Restored = w.oneIn(2)
+		c.Recover = !c.Restored
+	case c.Step != nil:
+		c.Step.SealUnread, c.Step.Found = w.oneIn(3), w.found()
+		c.Step.FoundOnDate = anyOf(w, journal.Found{}, w.found())
+	case c.Approve != nil:
+		c.Approve.Found = w.found()
+	case c.Amend != nil:
+		c.Amend.KeepsRoot = w.oneIn(3)
+		if c.Amend.Stakes != nil && w.oneIn(2) {
+			c.Amend.Stakes.Resettings = []journal.Resetting{{From: run.Population, To: c.Amend.Population, Users: 3}}
+		}
+		if c.Amend.Corrects != nil {
+			c.Amend.Corrects.Worsens = w.oneIn(2)
+		}
+	case c.Observe != nil:
+		c.Observe.Tags = anyOf(w, nil, map[string]string{"1": "K2"}, map[string]string{"2": "K2"})
+		c.Observe.Signals.Lacks = anyOf(w, nil, []report.Lack{{ID: anyOf(w, "x", "y"), Users: w.Int64N(4), Day: w.day()}})
+		c.Observe.Signals.Spare = w.Int64N(4)
+		c.Observe.Signals.Parts = anyOf(w, nil, nil, []report.Signals{w.lag(), w.lag()})
+	case c.Watched != nil:
+		look := &c.Watched.Looks[0]
+		look.Jumped = anyOf(w, "", "j1", "j2", journal.Hash([]byte("[]")))
+		for i := range look.Departures {
+			look.Departures[i].Shows = anyOf(w, "", "", "revoke")
+		}
+	}
+}
+
+// found has one of the service's objections, or none.
+func (w *releasedLog) found() journal.Found {
+	if w.oneIn(2) {
+		return journal.Found{}
+	}
+	return anyOf(w,
+		journal.Found{Foreseen: &journal.Evidence{ID: "x", Date: w.day()}},
+		journal.Found{LostUsers: &journal.LostUsers{Step: "revoke", Users: 1 + w.Int64N(2), Largest: "x"}},
+		journal.Found{Helped: []string{"x"}}, journal.Found{Loosened: []string{"limit"}},
+		journal.Found{Unchecked: "no worker"}, journal.Found{Review: w.review()})
+}
+
+func (w *releasedLog) review() journal.Review {
+	return journal.Review{
+		Days: anyOf(w, nil, []report.Signals{w.lag()}), Disproved: anyOf(w, nil, []time.Time{w.day()}),
+		Lacking: anyOf(w, nil, &journal.Lacking{Users: w.Int64N(4), Spare: w.Int64N(4)}),
+		Jumps:   anyOf(w, nil, map[string][]report.Departure{"j1": nil, "j2": {{Kind: "jump", Message: "z"}}}),
+	}
+}
+
+func (w *releasedLog) lag() report.Signals {
+	return report.Signals{Day: w.day(), Sources: 400, Keys: []string{"K2"}, Lagging: w.maybe("K2"), Users: w.Int64N(9)}
 }
