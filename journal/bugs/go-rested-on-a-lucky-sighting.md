@@ -31,6 +31,6 @@ Of 216 random resolvers that validated on their own draw, and failed on at least
 
 **Cost.** Each run with a phase that is a `go` has the pass that finds the largest resolvers. No record changes.
 
-**Not covered.** Small clients that all go off on one date, behind a cache whose hour decides whether they have the key by then. And `loss` alone makes nobody a gambler under a steady root.
+**Not covered.** Small clients that all go off on one date, behind a cache whose hour decides whether they have the key by then.
 
 **Test.** `TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen`.

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // A gambler is one of the resolvers that are replayed.
@@ -61,21 +62,30 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	return slices.DeleteFunc(open, func(s score) bool { return s.Breaks == 0 }), err
 }
 
-// isEventful reports whether, by the end of a phase, its hour could matter even under a steady root: if its hold-down
-// has ended near a takeover, or if anything but a restart has befallen it or a cache above it.
+// isEventful reports whether, by the end of a phase, its hour could matter even under a steady root. It cannot if the
+// resolver has not failed, no hold-down has ended near a takeover, and it and its caches have led a quiet life.
 func (g *gambler) isEventful(own []resolver.Account, phase int) bool {
+	end := g.job.root.Phases[phase].To
 	for k := range own {
+		if slices.ContainsFunc(own[k].Failures, func(f verdict.Failure) bool { return f.From < end }) {
+			return true
+		}
 		for before := range phase {
 			if own[k].Keeps(before).Tight {
 				return true
 			}
 		}
 	}
-	end := g.job.root.Phases[phase].To
-	return g.job.anyOnTheWay(&g.drawn, func(b *population.Behaviour) bool {
-		return len(b.Outages) > 0 && b.Outages[0].From < end || len(b.Installs) > 0 && b.Installs[0].At < end ||
-			len(b.Mends) > 0 && b.Mends[0].At < end || b.AnchorRefresh.Every > 0 || b.ClockOffset != 0
-	})
+	return g.job.anyOnTheWay(&g.drawn, func(b *population.Behaviour) bool { return !isQuiet(b, end) })
+}
+
+// isQuiet reports whether, up to a moment, a behaviour has always run with the right time and on a sound path,
+// and nothing but a fetch has changed its keys. A restart then finds them as they were.
+func isQuiet(b *population.Behaviour, end int64) bool {
+	runs := b.Born == keyset.Always && (len(b.Outages) == 0 || b.Outages[0].From >= end)
+	sound := b.ClockOffset == 0 && b.ClockDriftPPB == 0 && b.LossPPB == 0
+	untouched := (len(b.Installs) == 0 || b.Installs[0].At >= end) && (len(b.Mends) == 0 || b.Mends[0].At >= end)
+	return runs && sound && untouched && b.State == population.Kept && b.AnchorRefresh == population.AnchorRefresh{}
 }
 
 // brokenEitherWay returns those of some phases that its own luck breaks too often, and then those that its pupils' do.

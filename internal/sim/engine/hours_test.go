@@ -119,6 +119,13 @@ func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 		"off soon after the publication": {"", "60d", "{name: box, count: 1, software: knot, " + away + "}"},
 		"an install after the switch": {"", "60d",
 			"{name: box, count: 1, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}]}"},
+		"a helper's start after the switch": {"", "60d",
+			"{name: box, count: 1, software: powerdns, anchor_refresh: {at_start: true}, restarts: [{at: 60d20h}]}"},
+		"a disk that turns read-only": {"", "60d", "{name: box, count: 1, read_only_from: 36h, restarts: [{at: 58d}]}"},
+		"a state that is lost behind a cache": {"", "60d",
+			static + "}, {name: box, count: 1, software: bind, state: lost, restarts: [{at: 60d20h}], upstream: isp}"},
+		"a first start behind a cache": {"", "60d",
+			static + "}, {name: box, count: 1, software: bind, born: 60d20h, upstream: isp}"},
 		"behind a cache, before a fault": {fault, "39d", static + "}, {name: box, count: 1, upstream: isp}"},
 		"many behind a cache that goes off": {"", "60d",
 			static + ", " + away + "}, {name: box, count: 400, upstream: isp}"},
@@ -136,5 +143,19 @@ func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 				t.Errorf("the seeds give %v", seen)
 			}
 		})
+	}
+}
+
+// It fails once its copy of the old set expires, and its owner's 48 hours may or may not end within the grace.
+func TestNoGoRestsOnTheHourAtWhichAFailureBegins(t *testing.T) {
+	p := rollover("", ", {id: switch, at: 60d, sign: [B]}", ", peak: 100%")
+	people := must.Have(population.Parse("people.yaml",
+		[]byte("groups: [{name: box, count: 1, updates: manual, repair_after: 48h}]")))
+	seen := map[report.Decision]int{}
+	for seed := range uint64(12) {
+		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+	}
+	if seen[report.Go] > 0 || seen[report.NoGo] == 0 || seen[report.Undecided] == 0 {
+		t.Errorf("the seeds give %v", seen)
 	}
 }
