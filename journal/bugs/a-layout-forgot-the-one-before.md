@@ -15,4 +15,6 @@
 
 **Not chosen.** Leaving a retired site one part in a billion for a TTL would have needed no new rule, but it would have failed resolvers with what that site no longer sends them.
 
-**Tests.** `TestWhatARetiredSiteServedLingers`, `TestAPlainCacheMayMeetABriefLimitOnReplies`, `TestADropCanMoveARetryToWhenASiteChanges`, and on drawn inputs `TestNoFailureIsSureThatAChangeOfASiteMayEnd`.
+**Tests.** `TestWhatARetiredSiteServedLingers`, `TestAPlainCacheMayMeetABriefLimitOnReplies`, `TestADropCanMoveARetryToWhenASiteChanges`, `TestASecondSightingGoesByWhatTheHostWasServed`, and on drawn inputs `TestNoFailureIsSureThatAChangeOfASiteMayEnd`.
+
+**Since.** The rule for a retired site has given way to [a wider one](a-copy-outlasted-its-layout.md).

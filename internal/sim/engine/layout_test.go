@@ -111,10 +111,51 @@ func TestWhatARetiredSiteServedLingers(t *testing.T) {
 		"frozen: [{from: 11d, for: 99d}], changes: [{at: 20d, share: 0%}]":  true,
 		"frozen: [{from: 1d, for: 1d}], changes: [{at: 20d, share: 0%}]":    false,
 		"outages: [{from: 11d, for: 99d}], changes: [{at: 20d, share: 0%}]": false,
+		"propagation: 2h, changes: [{at: 20d, share: 0%}]":                  false,
 	} {
 		phases := rehearseWithSites(t, oneRoll, "[{name: a}, {name: b, "+site+"}]", "[{name: g, count: 9, software: unbound}]")
 		if (phases[2].Validates == 0) != inDoubt || phases[3].Validates != 9 {
 			t.Errorf("with %s, %d validate, and then %d", site, phases[2].Validates, phases[3].Validates)
+		}
+	}
+}
+
+// Each holds a set without the new ZSK as data that it signs begins to come, sooner than the last layout would have it.
+func TestACopyOutlastsAChangeThatBringsNewDataSooner(t *testing.T) {
+	const frozen, roll = "[{name: a, frozen: [{from: 11d, for: 99d}]}, ", ", rolls: [19d], overlap: 2d"
+	for _, c := range []struct{ zsk, sites, fields string }{
+		{roll, frozen + "{name: b, from: 20d}]", ", site: b"},
+		{roll, frozen + "{name: b, from: 20d, share: 100%}]", ""},
+		{", rolls: [{from: 18d, at: 20d1m, until: 25d}]",
+			"[{name: a, propagation: 3d, changes: [{at: 20d, propagation: 0s}]}]", ""},
+	} {
+		phases := rehearseWithSites(t, c.zsk, c.sites, "[{name: g, count: 9, software: unbound"+c.fields+"}]")
+		if phases[2].Validates != 0 || phases[3].Validates != 9 {
+			t.Errorf("with %+v, %d validate, and then %d", c, phases[2].Validates, phases[3].Validates)
+		}
+	}
+}
+
+// A real cache of this kind may fetch the frozen site's set just before that is retired, whenever it last started.
+func TestAHoldDownMayBeginATTLAfterASiteIsRetired(t *testing.T) {
+	const text = `
+start: 2027-01-01
+end: 60d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: 99%%, frozen: [{from: 12h, for: 99d}], changes: [{at: 10d, share: 0%%}]}, {name: b}]
+steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: %s, sign: [B]}]`
+	for _, c := range []struct {
+		started, switched string
+		fail, validate    bool
+	}{{"9d23h", "42d10h", true, false}, {"2h", "42d10h", false, false}, {"2h", "45d", false, true}} {
+		p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, text, c.switched)))
+		people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 1, users: 0, validation: 'off', restarts: [{at: %s}, {at: %s}]}
+- {name: box, count: 40, software: knot, upstream: isp}`, c.started, c.switched)))
+		if got := run(t, newJob(t, p, people, 1))[2]; (got.Fails > 1) != c.fail || (got.Validates > 0) != c.validate {
+			t.Errorf("%+v: %+v", c, got.Counts)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/verdict"
 )
 
 // Where sites arrive or change, each keyset.Layout has a World of its own, which is indexed as if its settings had
@@ -47,18 +46,22 @@ func (w *World) succeed(last *World) {
 		w.hazards = append(w.hazards, h)
 	}
 
-	for i, site := range last.Sites {
-		kept := max(w.DataTTL, set.TTL, w.Sets[w.Served[i].SetAt(at-1)].TTL)
-		lately := func(frozen keyset.Span) bool { return frozen.From < at && frozen.To > at-kept }
-		behind := site.Propagation > last.fastest+harmlessLag || slices.ContainsFunc(site.Frozen, lately)
-		if behind && site.Share > 0 && w.Sites[i].Share == 0 {
-			w.leftovers = append(w.leftovers, keyset.Span{From: at, To: at + kept})
+	for i := range w.hazards { // A site that lacked a new key may have given way to one that has it.
+		for _, change := range w.changes {
+			if h := &w.hazards[i]; h.leeway != 0 && change.From > h.published {
+				h.arrivals = append(h.arrivals, change.From)
+			}
+		}
+	}
+
+	// A resolver keeps its copies, but may now ask other sites, or get new data sooner than it could before.
+	for _, rift := range w.rifts {
+		copies := keyset.Span{From: max(at, rift.From), To: min(at, rift.To) + rift.ttl}
+		if last.openSites>>rift.site&1 != 0 && copies.From < copies.To {
+			w.leftovers = append(w.leftovers, copies)
 		}
 	}
 }
-
-// ofLeftovers is what may come of the copies from a site that was behind the others as it lost its share.
-var ofLeftovers = verdict.SetOf(verdict.StaleZSK, verdict.SignatureExpired, verdict.BadSignatures)
 
 // during returns the World of a second.
 func (w *World) during(now int64) *World {

@@ -157,8 +157,9 @@ func TestASwitchBeforeTheStartCostsNoSecondSighting(t *testing.T) {
 // B is published on day 1, and the host first sees it an hour after day 2 has begun.
 func TestASecondSightingGoesByWhatTheHostWasServed(t *testing.T) {
 	const (
-		client = ", upstream: c"
-		out    = "outages: [{from: 2d2h, for: 2d}]"
+		client  = ", upstream: c"
+		out     = "outages: [{from: 2d2h, for: 2d}]"
+		retired = out + ", changes: [{at: 8d, share: 0%}]}, {name: b"
 	)
 	for name, c := range map[string]struct {
 		site, switched, cache, host string
@@ -169,6 +170,8 @@ func TestASecondSightingGoesByWhatTheHostWasServed(t *testing.T) {
 		"a sound cache":               {"", "36d", "", client, verdict.Validates},
 		"a cache that is off":         {"", "36d", ", offline: [{at: 2d2h, for: 40d}]", client, verdict.Unknown},
 		"the root is out":             {out, "4d", "", "", verdict.Unknown},
+		"and has since been retired":  {retired, "4d", "", "", verdict.Unknown},
+		"a sound one was retired":     {"changes: [{at: 8d, share: 0%}]}, {name: b", "4d", "", "", verdict.Validates},
 		"and back in time":            {out, "36d", "", "", verdict.Validates},
 		"off before any second probe": {"", "36d", "", ", offline: [{at: 2d11h, for: 40d}]", verdict.Fails},
 		"off within the jitter":       {"", "36d", "", ", offline: [{at: 2d12h, for: 40d}]", verdict.Unknown},

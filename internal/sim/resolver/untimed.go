@@ -39,7 +39,7 @@ type hazard struct {
 	// leeway is set if the hazard is no fault, but the whole time for which those keys are published before that.
 	// It is how far from that their hold-down must end, if the hours of fetches are not to matter.
 	leeway int64
-	// arrivals has when they were published, and each later thaw of a site. A cache may lack them for a TTL more.
+	// arrivals has when they were published, and each later thaw or layout. A cache may lack them for a TTL more.
 	arrivals []int64
 	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
 	stale     bool
@@ -240,7 +240,7 @@ func (c *Account) expectHazardsIn(w *World, b *population.Behaviour, cacheAt Cac
 	}
 	way := w.wayThrough(chain)
 	for _, span := range w.leftovers {
-		c.untimed = append(c.untimed, untimedDoubt{Span: span, causes: way.ofBogus(ofLeftovers)})
+		c.untimed = append(c.untimed, untimedDoubt{Span: span, causes: way.ofBogus(verdict.SetOf(verdict.StaleZSK))})
 	}
 	for at, f := range chain {
 		if f.Retimed != (keyset.Span{}) {

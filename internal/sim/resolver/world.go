@@ -18,7 +18,7 @@ type World struct {
 	layouts []*World
 	lasts   keyset.Span
 	// changes holds the first TTL of each layout so far but the first, and leftovers the times for which copies may
-	// last from the sites that were behind as this one retired them.
+	// last from a site that was in a rift as this one began.
 	changes, leftovers []keyset.Span
 	// Served holds what each site serves, and signer the newest set at each time.
 	Served []Served
