@@ -2,7 +2,7 @@
 
 **Found by** trying [the fix for lucky sightings](go-rested-on-a-lucky-sighting.md) on the real program. 1,800 random lives were each rehearsed 20 times. Those whose verdicts varied were then given all users, and a limit.
 
-**How it showed.** 31 of the 51 that varied had a `go`, under a steady root.
+**How it showed.** 34 of the 52 that varied had a `go`, under a steady root.
 
 | Who has all users | What the hour did |
 |---|---|
@@ -13,7 +13,7 @@
 
 **Cause.** Under a steady root, only those with one of five kinds of event were replayed.
 
-**Fix.** The rule now says who needs no replay: one that has not failed, and whose keys, like its caches', nothing but a fetch can have changed. So `loss` now counts too. Of 9,600 more lives, only some with `loss` kept a `go`. In 1,000 draws each, 33 of those 36 failed for long enough in at most 1%, and three in 1.4 to 1.9%, which the replays may miss.
+**Fix.** The rule now says who needs no replay: one that has not failed, and whose keys, like its caches', nothing but a fetch can have changed. So `loss` now counts too. Of 9,600 more lives, only some with `loss` kept a `go`. In 1,000 draws each, 34 of those 36 failed for long enough in at most 1%, and two in 1.4 and 1.9%, which the replays may miss.
 
 **Not chosen.** Replaying everybody needs no rule, but costs a small `go` 30 times its work.
 
