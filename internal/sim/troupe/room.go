@@ -30,7 +30,7 @@ func (p *part) isFull() bool { return p.tidied > p.mayHold() }
 
 // mayHold returns the bytes that it has for lines and tickets.
 func (p *part) mayHold() int64 {
-	const basic, slack = 3 * entryBytes, 1 << 16
+	const basic, slack = 2 * entryBytes, 1 << 16
 	return (basic+p.roomEach())*int64(len(p.actors)) + slack
 }
 
