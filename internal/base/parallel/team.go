@@ -2,7 +2,6 @@ package parallel
 
 import (
 	"cmp"
-	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,17 +22,6 @@ type Team struct {
 
 // brief is also how long a helper stays. See journal/cost-of-a-try.md.
 const brief = 2 * time.Millisecond
-
-type teamKey struct{}
-
-// In returns a context that has the team.
-func (t *Team) In(ctx context.Context) context.Context { return context.WithValue(ctx, teamKey{}, t) }
-
-// TeamOf returns that of a context, or nil.
-func TeamOf(ctx context.Context) *Team {
-	t, _ := ctx.Value(teamKey{}).(*Team)
-	return t
-}
 
 // ForIf is that of the package. The caller takes turns too.
 func (t *Team) ForIf(worthSharing bool, n int, do func(i int)) {

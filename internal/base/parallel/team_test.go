@@ -10,7 +10,7 @@ import (
 // The bubble ends only once every helper has left, although its clock stands still.
 func TestATeamTakesEachTurnOfLoopsWithinLoopsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		team := TeamOf(new(Team).In(t.Context()))
+		team := new(Team)
 		for round := range 300 {
 			turns := make([]atomic.Int32, 3*round)
 			team.ForIf(true, 3, func(outer int) {
@@ -27,7 +27,7 @@ func TestATeamTakesEachTurnOfLoopsWithinLoopsOnce(t *testing.T) {
 
 func TestATeamHandsOnTheFirstErrorAndAnyPanic(t *testing.T) {
 	first, later := errors.New("first"), errors.New("later")
-	for _, team := range []*Team{new(Team), TeamOf(t.Context())} {
+	for _, team := range []*Team{new(Team), nil} {
 		err := team.TryIf(true, 64, func(i int) error { return map[int]error{7: first, 40: later}[i] })
 		if !errors.Is(err, first) {
 			t.Errorf("the loop ended with %v", err)

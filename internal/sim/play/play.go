@@ -127,7 +127,7 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	var answers []*troupe.Answer
 	err := p.team.TryIf(cue.Ahead-p.Reached > worthSharing, 2, func(i int) (err error) {
 		if i == 0 {
-			answers, err = p.Cast(p.team.In(ctx), cue)
+			answers, err = p.Cast(ctx, cue)
 		} else {
 			p.settle(p.frontier, budget, func() { p.build(cue) })
 		}
@@ -154,7 +154,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	cue := &troupe.Cue{
 		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
 		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: p.ration,
-		Sites: make([]troupe.Orders, len(p.sites)),
+		Sites: make([]troupe.Orders, len(p.sites)), Team: &p.team,
 	}
 	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())
 	if p.afresh {

@@ -1,6 +1,7 @@
 package troupe
 
 import (
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -23,6 +24,8 @@ type Cue struct {
 	Wary      int64
 	Revisions []load.Revision
 	Sites     []Orders
+	// Team may be nil. It has the threads of a troupe in the leader's process, and does not travel.
+	Team *parallel.Team
 }
 
 // Foresight returns how far its guesses may call for tickets, given the TTL.

@@ -13,7 +13,6 @@ package troupe
 import (
 	"context"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
@@ -82,10 +81,9 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.stock = t.findStock()
 	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown, Ration: t.entriesEach()}
 	var played []*cache
-	team := parallel.TeamOf(ctx)
 	for _, tier := range t.tiers {
 		follow := func(i int) error { return tier[i].follow(ctx, played) }
-		if err := team.TryIf(len(played) > 0 || tier[0].hasMuchToDo(), len(tier), follow); err != nil {
+		if err := cue.Team.TryIf(len(played) > 0 || tier[0].hasMuchToDo(), len(tier), follow); err != nil {
 			return nil, err
 		}
 		for _, p := range tier {
