@@ -38,6 +38,7 @@ func FuzzRequest(f *testing.F) {
 		bounded(t)
 		ctx := wire.WithCaller(service.WithActor(t.Context(), "ann"), pki.Peer{Name: "ann", Role: pki.Operator})
 		cluster, mux := servicetest.New(), wire.NewMux()
+		cluster.Obliging = true
 		api.Mount(mux, cluster)
 		api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, cluster.Coordinator()))
 		must.Have(cluster.Rehearse(ctx, run))

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,9 @@ import (
 )
 
 var update = flag.Bool("update", false, "rewrite the output that the tutorials show")
+
+// progressLine is printed only by a command that has taken some seconds.
+var progressLine = regexp.MustCompile(`(?m)^ *\d+% [a-z].*\n`)
 
 func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
 
@@ -32,7 +36,7 @@ func checkTranscript(t *testing.T, name, example string) {
 	}
 	transcript{page: name, blur: strings.Clone, run: func(command string) (output string, _ int) {
 		output, status = bash(t, dir, fmt.Sprintf("(exit %d)\n%s", status, command))
-		return output, status
+		return progressLine.ReplaceAllString(output, ""), status
 	}}.check(t)
 }
 

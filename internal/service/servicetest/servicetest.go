@@ -49,6 +49,8 @@ func Text(text string) service.Document {
 type Cluster struct {
 	*service.Local
 	Store *journal.Store
+	// Obliging has the coordinator compute any run that somebody waits for.
+	Obliging bool
 
 	// shares holds those of each phase by the inputs that gave them.
 	shares sync.Map
@@ -108,8 +110,11 @@ func (c *Cluster) Coordinator() Coordinator { return Coordinator{c} }
 type Coordinator struct{ cluster *Cluster }
 
 // Progress implements service.Compute.
-func (Coordinator) Progress(context.Context, string) (jobs.Headway, error) {
-	return jobs.Headway{}, nil
+func (c Coordinator) Progress(ctx context.Context, name string) (_ jobs.Headway, err error) {
+	if c.cluster.Obliging {
+		_, err = c.cluster.compute(ctx, name)
+	}
+	return jobs.Headway{}, err
 }
 
 // Discard implements service.Compute.
