@@ -3,6 +3,7 @@ package fastforward
 import (
 	"hash/maphash"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -297,9 +298,14 @@ func (es *edges) at(now int64) *placed {
 	if es == nil {
 		return nil
 	}
-	for i := es.search(showing{}, now); i < len(es.list); i++ {
-		if es.list[i].from <= now {
-			return &es.list[i]
+	const worthHalving = 8
+	list := es.list // All its showings are zero.
+	if len(list) > worthHalving {
+		list = list[sort.Search(len(list), func(i int) bool { return list[i].until > now }):]
+	}
+	for i := range list {
+		if e := &list[i]; now < e.until && e.from <= now {
+			return e
 		}
 	}
 	return nil

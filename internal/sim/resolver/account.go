@@ -336,12 +336,12 @@ var opaque = Ending{Record: verdict.Record{Cause: verdict.Opaque}}
 // behaviours: one, or one for each candidate of an opaque resolver.
 func Judge(records []verdict.Record, accounts []Account) {
 	Splice(accounts)
+	var reconciled Ending
 	for phase := range records {
 		record := &opaque
 		if len(accounts) > 0 {
 			record = &accounts[0].Records[phase]
 		}
-		var reconciled Ending
 		for i := 1; i < len(accounts); i++ {
 			reconciled = reconcile(*record, accounts[i].Records[phase])
 			record = &reconciled

@@ -12,7 +12,11 @@ var allTime = keyset.Span{From: keyset.Always, To: keyset.Never}
 // Splice completes the accounts of behaviours that hold only for a time. Outside it, each takes the course of the
 // first that holds. Where none does, the resolver is in doubt.
 func Splice(accounts []Account) {
-	if !slices.ContainsFunc(accounts, func(c Account) bool { return c.holds != allTime }) {
+	whole := true
+	for i := range accounts {
+		whole = whole && accounts[i].holds == allTime
+	}
+	if whole {
 		return
 	}
 	simulated, cuts := slices.Clone(accounts), []int64{0}
