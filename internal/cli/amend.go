@@ -36,8 +36,11 @@ A PLAN or a --population replaces the whole of the run's. So edit the files that
 --inputs DIR" writes, and ask with --dry-run before you save.
 
 Reports that the change makes obsolete are computed again, and irreversible steps wait for them.
-If it turns a phase into a go, every later report says so, and the next irreversible step of a real
-rollover needs --reason. Only other dates for unsaved steps, and newer observations of the same
+In a real rollover, the next irreversible step needs --reason unless the change is routine, such as
+a dated import, a count of users or another date for an unsaved step. --dry-run says which it is.
+
+If the change turns a phase into a go, every later report says so, and that step needs --reason even
+after a routine one. Only other dates for unsaved steps, and newer observations of the same
 resolvers, are exempt. Reports also show any change that loosens the limits, or drops resolvers or
 users. Dropping more than a tenth of either, at once or bit by bit, needs --reason. So does
 taking a revoke or destroy out of a real rollover's plan.`,

@@ -30,8 +30,9 @@ and also if it is saved but its phase is not a go.
 
 The record of a real rollover also needs --performed, which becomes the step's date, and --note.
 An irreversible step there needs --reason unless the current phase and the forecast are all a go.
-It also needs one if that go rests on promises or assumptions, if an amendment has turned a phase
-into a go, or while a saved lag or departure stands. Ask with --dry-run before the ceremony.
+It also needs one if that go rests on promises or assumptions, if an amendment was not routine or
+has turned a phase into a go, or while a saved lag or departure stands. The report lists each such
+objection. Ask with --dry-run before the ceremony.
 If the record began with --approvals, other operators must first run "rollcall approve".`,
 		Example: `  rollcall step early switch
   rollcall step real publish --performed 2027-07-12T14:05:00Z --note "Ceremony 49"
