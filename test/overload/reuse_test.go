@@ -30,9 +30,9 @@ func sent[T any, P interface {
 	return must.Have(got, got.UnmarshalBinary(must.Have(value.MarshalBinary())))
 }
 
-// apart rehearses a job from a phase on as a wide cluster does: all tasks travel, and plays go side by side.
+// apart rehearses a job from a phase on as a wide cluster does: all tasks travel, and so many plays go abreast.
 // It counts their casts.
-func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf) (_ rehearsal, casts int64) {
+func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast int) (_ rehearsal, casts int64) {
 	t.Helper()
 	var count atomic.Int64
 	round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
@@ -46,7 +46,8 @@ func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf) (_ rehe
 		count.Add(1)
 		return job.Alone(c, 1)
 	}
-	r := engine.Rehearsal{Job: job, FirstPhase: first, Round: round, Shelf: shelf, Abreast: func(bool) int { return 4 }}
+	r := engine.Rehearsal{Job: job, FirstPhase: first, Round: round, Shelf: shelf}
+	r.Abreast = func(bool) int { return abreast }
 	r.Play = func(ctx context.Context, p *engine.Play, audience engine.Audience) (*engine.Play, error) {
 		exchanges := 0
 		c := engine.Conductor{Round: round, Cast: cast}
@@ -123,7 +124,7 @@ func checkReuse(t *testing.T, c populationtest.Case, seed uint64) {
 			first++
 		}
 		want := rehearse(t, job)
-		got, _ := apart(t, job, first, shelf)
+		got, _ := apart(t, job, first, shelf, 4)
 		text := func(value ...any) string { return string(must.Have(json.MarshalIndent(value, "", " "))) }
 		if diff := cmp.Diff(text(want.phases[first:], want.stored[first:]), text(got.phases, got.stored)); diff != "" {
 			t.Fatalf("from phase %d, with a budget of %d (-fresh +reused):\n%s", first, budget, diff)
@@ -138,13 +139,13 @@ func TestAMovedDateAfterTheStormsCastsNobody(t *testing.T) {
 	t.Parallel()
 	p, people := twoStorms(500).Load(t)
 	job, shelf := newJob(p, people, 1), new(enginetest.Shelf)
-	if first, casts := apart(t, job, 0, shelf); casts < 4 || !first.dropped() {
+	if first, casts := apart(t, job, 0, shelf, 4); casts < 4 || !first.dropped() {
 		t.Fatalf("the first rehearsal had %d casts", casts)
 	}
 	later := *p
 	later.End += input.Day
 	moved := newJob(must.Have(later.Validated()), people, 1)
-	got, casts := apart(t, moved, job.Phases()-1, shelf)
+	got, casts := apart(t, moved, job.Phases()-1, shelf, 1) // Idle threads would begin needless lotteries.
 	if diff := cmp.Diff(rehearse(t, moved).phases[job.Phases()-1:], got.phases); diff != "" || casts > 0 {
 		t.Errorf("it had %d casts (-fresh +reused):\n%s", casts, diff)
 	}
