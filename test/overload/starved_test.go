@@ -14,8 +14,8 @@ func TestAStarvedSiteEqualsThePlainSchedulers(t *testing.T) {
 		"count: 100, users: 20000, software: dnsmasq, anchors: [other], site: b, offline: [{at: 90h, for: 9d}]",
 		"count: 30, software: unbound, site: b", "count: 10, software: bind, site: b, loss: 10%")
 	shares := compareWithPlain(t, jobOf(t, c, 1)).shares()
-	route := load.Route{Home: 1, Pinned: true, Tries: 5}
-	if gap := shares.LastingGap(&route, 5*load.PerSecond/load.Rate(input.Hour), 60*input.Hour, nil); gap <= 2*input.Hour {
+	asker := load.Asker{Route: &load.Route{Home: 1, Pinned: true, Tries: 5}, Rate: 5 * load.PerSecond / 3600}
+	if gap := shares.LastingGap(&asker, 60*input.Hour, nil); gap <= 2*input.Hour {
 		t.Errorf("with gaps of %d s, no probe waits", gap)
 	}
 }

@@ -95,16 +95,16 @@ func (s *Stream) enter(shares *Shares, now int64) {
 	f := &s.floods
 	s.regime, s.asking = shares.RegimeAt(now), f.Busy > 0
 	if s.asking {
-		s.busy = NewWait(shares.Schedule, f.Busy, f.BusyLots, max(f.BusySince, s.regime.From-1, shares.Origin-1))
+		since := max(f.BusySince, s.regime.From-1, shares.Origin-1)
+		s.busy = NewWait(shares.Schedule, &Asker{Rate: f.Busy, Lots: f.BusyLots, regime: s.regime}, since, 0)
 	}
 }
 
 func (s *Stream) draw(shares *Shares) Draw {
 	f, route := &s.floods, s.floods.Route
 	route.Tries = 1
-	d, _ := s.busy.Draw(shares, &route, f.Busy, f.BusyLots)
+	d, _ := s.busy.Draw(shares, &Asker{&route, f.Busy, f.BusyLots, s.regime})
 	s.asking = !d.Won()
-	s.busy.Next(shares.Schedule, f.Busy, f.BusyLots)
 	return d
 }
 

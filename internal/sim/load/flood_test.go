@@ -42,10 +42,10 @@ func meanWait(shares *Shares) float64 {
 	const resolvers, rate = 5000, PerSecond / 10
 	var total float64
 	for key := range draw.Key(resolvers) {
-		lots := shares.Lots(key, 0)
-		for wait := NewWait(shares.Schedule, rate, lots, 0); ; wait.Next(shares.Schedule, rate, lots) {
-			if d, _ := wait.Draw(shares, &Route{Tries: 1}, rate, lots); d.Won() {
-				total += float64(wait.Due)
+		asker := &Asker{Route: &Route{Tries: 1}, Rate: rate, Lots: shares.Lots(key, 0)}
+		for wait := NewWait(shares.Schedule, asker, 0, 0); ; {
+			if d, _ := wait.Draw(shares, asker); d.Won() {
+				total += float64(d.At)
 				break
 			}
 		}

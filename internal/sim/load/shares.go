@@ -274,11 +274,16 @@ func (s *Shares) Lots(key draw.Key, kind uint8) Lots {
 func (l Lots) Key(now int64) draw.Key { return draw.Key(l.key.At(l.zero + now)) }
 
 // Of returns the lot of a second's try. It is answered if that is below the share.
-func (l Lots) Of(now int64) Share { return min(Share(l.Key(now)>>32), All-1) }
+func (l Lots) Of(now int64) Share { return lotOf(l.Key(now)) }
+
+func lotOf(key draw.Key) Share { return min(Share(key>>32), All-1) }
 
 // FirstDropped returns the first of some tries that a site drops, or one that is not before a horizon.
 func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horizon int64) int64 {
 	const mostSingly = 4
+	if way == OverBoth && horizon-first > mostSingly*period && s.lanes[site][keyset.UDP].calmUntil(first) >= horizon {
+		way = OverTCP
+	}
 	for calm := 0; first < horizon; first += period {
 		switch b := s.BandAt(site, way, first); {
 		case b.Least != All:

@@ -1,6 +1,9 @@
 package load
 
-import "halvard.example/rollcall/internal/base/input"
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
+)
 
 // LongPause is the least pause after a defeat that is kept to the second, so that the losers of a burst come back
 // as one. A resolver with a shorter one makes a Wait.
@@ -19,15 +22,26 @@ type Wait struct {
 // drawsPerAge makes each gap that part of the wait so far. A wait is late by half a gap if the overload ends at once.
 const drawsPerAge = 16
 
-// NewWait begins one in a second.
-func NewWait(s *Schedule, rate Rate, lots Lots, now int64) Wait {
-	return NewLongWait(s, rate, lots, now, 0)
+// An Asker is who waits. Its queries go as any of a route's tries would.
+type Asker struct {
+	Route *Route
+	Rate  Rate
+	Lots  Lots
+	// regime is the last that it has met.
+	regime *Regime
 }
 
-// NewLongWait is NewWait with a LastingGap.
-func NewLongWait(s *Schedule, rate Rate, lots Lots, now, gap int64) Wait {
+func (a *Asker) regimeAt(s *Schedule, now int64) *Regime {
+	if a.regime == nil || !a.regime.Contains(now) {
+		a.regime = s.RegimeAt(now)
+	}
+	return a.regime
+}
+
+// NewWait begins one in a second, with a LastingGap or zero.
+func NewWait(s *Schedule, a *Asker, now, gap int64) Wait {
 	w := Wait{Due: int32(now), since: int32(now), least: int32(gap)}
-	w.Next(s, rate, lots)
+	w.next(s, a, a.Lots.Key(now))
 	return w
 }
 
@@ -36,9 +50,10 @@ func NewLongWait(s *Schedule, rate Rate, lots Lots, now, gap int64) Wait {
 // most a chance of one in three. So a starved site costs a few draws for each answer, however long they take.
 // The age counts only within the Regime, whose end may belong to a later phase and must make no difference.
 // It tells a wire, unless that is nil, which shares it has gone by.
-func (s *Shares) LastingGap(route *Route, rate Rate, now int64, wire Wire) (gap int64) {
+func (s *Shares) LastingGap(a *Asker, now int64, wire Wire) (gap int64) {
 	const shortest, growth, oneIn = 64, 4, 3
-	g := s.RegimeAt(now)
+	route, rate := a.Route, a.Rate
+	g := a.regimeAt(s.Schedule, now)
 	for next := max(shortest, int64(drawsPerAge*PerSecond/rate)); now-drawsPerAge*next >= g.From; next *= growth {
 		most := Share(Rate(All) * PerSecond / (oneIn * rate * Rate(next)))
 		if !s.wasStarved(route, g, most, now-drawsPerAge*next, wire) || !s.wasStarved(route, g, most, now-next, wire) {
@@ -65,34 +80,35 @@ func (s *Shares) wasStarved(route *Route, g *Regime, most Share, at int64, wire 
 	return true
 }
 
-// Next moves on from the draw that was due.
-func (w *Wait) Next(s *Schedule, rate Rate, lots Lots) {
+// next moves on from the draw that was due, given the key of that second.
+func (w *Wait) next(s *Schedule, a *Asker, key draw.Key) {
 	for {
 		now := int64(w.Due)
 		gap := max(int64(w.Due-w.since)/drawsPerAge, int64(w.least))
-		if Rate(gap)*rate < PerSecond {
-			gap = int64((PerSecond + rate - 1) / rate)
+		if Rate(gap)*a.Rate < PerSecond {
+			gap = int64((PerSecond + a.Rate - 1) / a.Rate)
 		}
 		if gap > 1 {
-			gap += lots.Key(now).Below(0, gap|1) - gap/2
+			gap += key.Below(0, gap|1) - gap/2
 		}
-		until := s.RegimeAt(now + 1).To
+		until := a.regimeAt(s, now+1).To
 		if now+gap < until {
 			w.last, w.Due = w.Due, int32(now+gap)
 			return
 		}
 		w.Due, w.since = int32(until-1), int32(until-1)
-		w.least = 0
+		w.least, key = 0, a.Lots.Key(until-1)
 	}
 }
 
-// Draw makes the one that is due, for queries that go as any of a route's tries would.
-// It reports false if no site that the route may ask is in service.
-func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inService bool) {
-	now := int64(w.Due)
-	g, key := s.RegimeAt(now), lots.Key(now)
+// Draw makes the one that is due, and moves on. It reports false if no site that the route may ask is in service.
+func (w *Wait) Draw(s *Shares, a *Asker) (d Draw, inService bool) {
+	now, route := int64(w.Due), a.Route
+	g, key := a.regimeAt(s.Schedule, now), a.Lots.Key(now)
+	queries := a.Rate * Rate(w.Due-w.last)
+	w.next(s.Schedule, a, key)
 	site, try := int(route.Home), int(key.Below(1, int64(route.Tries)))
-	if home := &g.Sites[site]; try%2 == 1 || route.Way(try, home)&home.Out != 0 {
+	if home := &g.Sites[site]; !route.Pinned && (try%2 == 1 || home.Out != 0 && route.Way(try, home)&home.Out != 0) {
 		site = g.Elsewhere(route, try, key, 2)
 	}
 	asked := &g.Sites[site]
@@ -100,8 +116,7 @@ func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inSe
 	if way&(asked.Out|asked.Refuses) != 0 {
 		return Draw{}, way&asked.Out == 0
 	}
-	lot := Rate(lots.Of(now)) * PerSecond / (rate * Rate(w.Due-w.last))
-	return s.Draw(site, way, now, Share(min(lot, Rate(All-1)))), true
+	return s.Draw(site, way, now, Share(min(Rate(lotOf(key))*PerSecond/queries, Rate(All-1)))), true
 }
 
 // MaySettle reports whether every Wait has ended by a second, unless there are drops from an earlier one on.

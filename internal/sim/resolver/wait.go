@@ -30,10 +30,10 @@ type caller struct {
 
 // A patience is how a fetch asks while it is Waiting, given some probePause.
 type patience struct {
-	// rate is that of its tries, and answerable that of those whose replies would not be lost.
-	rate, answerable load.Rate
-	lots             load.Lots
-	probePause       moment
+	// rate is that of its tries. The Asker's is that of those whose replies would not be lost.
+	rate load.Rate
+	load.Asker
+	probePause moment
 }
 
 func (r *Resolver) caller() caller {
@@ -45,10 +45,10 @@ func (r *Resolver) caller() caller {
 
 func (s *setbacks) patienceOf(c *caller, kind Event) *patience {
 	p := &c.patience[kind&1]
-	if p.answerable == 0 || p.probePause != s.probePause {
+	if p.Rate == 0 || p.probePause != s.probePause {
 		p.rate, p.probePause = s.rateWhileWaiting(c.profile, kind), s.probePause
-		p.answerable = max(p.rate*load.Rate(draw.Billion-c.lossPPB)/draw.Billion, 1)
-		p.lots = c.shares.Lots(c.key, uint8([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind]))
+		p.Route, p.Rate = c.route, max(p.rate*load.Rate(draw.Billion-c.lossPPB)/draw.Billion, 1)
+		p.Lots = c.shares.Lots(c.key, uint8([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind]))
 	}
 	return p
 }
@@ -74,21 +74,20 @@ func (s *setbacks) retryAfterDefeat(c *caller, kind Event, now, pause int64) Fet
 	if kind == Probe || pause >= load.LongPause {
 		return Fetch{Due: now + pause}
 	}
-	return s.wait(c, Refetch, now, c.shares.LastingGap(c.route, s.patienceOf(c, Refetch).answerable, now, c.wire))
+	return s.wait(c, Refetch, now, c.shares.LastingGap(&s.patienceOf(c, Refetch).Asker, now, c.wire))
 }
 
 // probeAtRandom lets a probe wait, if most of its tries would be in vain for many pauses to come.
 func (s *setbacks) probeAtRandom(c *caller, now int64) Fetch {
-	pause, rate := int64(s.probePause), s.patienceOf(c, Probe).answerable
-	if gap := c.shares.LastingGap(c.route, rate, now, c.wire); gap > 2*pause {
+	pause := int64(s.probePause)
+	if gap := c.shares.LastingGap(&s.patienceOf(c, Probe).Asker, now, c.wire); gap > 2*pause {
 		return s.wait(c, Probe, now, gap)
 	}
 	return Fetch{Due: now + 1 + c.shares.Lots(c.key, uint8(Probe)).Key(now).For(purposeWait).Exponential(0, pause)}
 }
 
 func (s *setbacks) wait(c *caller, kind Event, now, gap int64) Fetch {
-	p := s.patienceOf(c, kind)
-	s.waits[kind] = load.NewLongWait(c.shares.Schedule, p.answerable, p.lots, now, gap)
+	s.waits[kind] = load.NewWait(c.shares.Schedule, &s.patienceOf(c, kind).Asker, now, gap)
 	return Fetch{Due: int64(s.waits[kind].Due), Stage: Waiting}
 }
 
@@ -115,8 +114,8 @@ func (r *Resolver) drawWhileWaiting(kind Event, now int64) {
 
 // drawWhileWaiting returns the timer. If that is Trying, the fetch has just been answered, by the site.
 func (s *setbacks) drawWhileWaiting(c *caller, kind Event, now int64) (_ Fetch, site uint8) {
-	wait, p := &s.waits[kind], s.patienceOf(c, kind)
-	d, inService := wait.Draw(c.shares, c.route, p.answerable, p.lots)
+	wait := &s.waits[kind]
+	d, inService := wait.Draw(c.shares, &s.patienceOf(c, kind).Asker)
 	if c.wire != nil && d.Way != 0 {
 		c.wire.Draw(d)
 	}
@@ -128,6 +127,5 @@ func (s *setbacks) drawWhileWaiting(c *caller, kind Event, now int64) (_ Fetch, 
 	case kind == Probe:
 		return s.probeAtRandom(c, now), 0
 	}
-	wait.Next(c.shares.Schedule, p.answerable, p.lots)
 	return Fetch{Due: int64(wait.Due), Stage: Waiting}, 0
 }
