@@ -65,3 +65,9 @@ None of that depends on the changed row. What must be done is to open the chunks
 
 - A plan's amendment, other shares or a restart of that coordinator cost one round of about 20.
 - The replica still reads all rows, once for each state, if a saved jump is of a cache, or if the resolvers that lost users once had more of them than the margin.
+
+## The largest stakes
+
+Once every `go` had its luck checked, each update also counted whose luck matters, and that read all rows. One row cost 15 to 16 on day 62, and a day's update 34. The count is now revised too (3d965898), which gave 5.0 and 27 with the profiler on. Each of its 32 parts lists its 257 largest, so some thousands are known in order, and changed rows are taken out and put in. Everybody is counted again if too few are left, or if a cache may have lost its last client.
+
+The rest of that one row is flat: 1.3 for the pass over the sheets, 0.6 for the collector, 0.5 for the command, 0.3 to draw the largest, and 0.3 to add up the census. Of the update, the two scans of the delta take 4.8 and the replays 5.8.

@@ -33,6 +33,8 @@ Figures are single runs on a very busy machine, in processor seconds. A rehearsa
 
 ## What is left
 
+[Polls](polls-in-remedy.md) have since halved the whole example, and the checks of luck have been measured again.
+
 - **The whole example costs no less than before.** It is 19 passes of about 20, 18 small ones of 3 or 4, and one played `go` of about 200. On 32 cores that is 22 s at best by these figures, so the aim of 20 s needs cheaper passes. Only the wait can have fallen, because the play now runs beside the ten seeds, and it has not been timed on a quiet machine.
 - **The checks of luck are not in any report,** so work is undercounted where they are dear. They are 44% of a search at 20,000 resolvers, mostly in trials that are no `go` anyway. On `random-12` at 10,000, a `go` of 16 lotteries took 70 where the run took 10. That search had an option, but had not ended after seven minutes on three threads. Leaving those checks out of a trial that stops early would help, but its phases would need a mark that says so.
 - `random-11` at 10,000 had one option, and had not ended after 380, or 26 of its rehearsals. Its failed trials each play for three times as long as the run, since the budget doubles while a `go` is possible.
