@@ -77,8 +77,7 @@ The simulation delays each write and the news of it, and cuts the power in both 
 
 ## Open
 
-- A restart costs an election. At 600 ms, a learner that restarts every two seconds kept a simulated majority from saving for 10 s (seed 55834574957).
-- After most replicas restart, all must be up together for the 2.5 s of listening and about seven round trips. `TestSchedules -round-trip 200ms` seldom leaves that long: in both seeds no step was acknowledged during the faults, so it failed, though without a violation, and all settled afterwards. `TestDistantReplicas` saves its steps before its schedule.
+- [Restarts](restarts-and-elections.md) and [the slow failovers](bugs/slow-disks-pre-vote-cost-elections.md) were taken up in [a second look](checking-the-distant-journal.md).
 - `remedy` takes about twelve round trips for each trial, and most trials follow one another.
-- Encoding a checkpoint, and reading the ledger from one that was installed, still run on the loop. So does a remap, for its readers, once a file has grown by its own size and 1 GiB since it was opened.
+- A remap still holds up the loop's reads, once a file has grown by its own size and 1 GiB since it was opened.
 - Loss was modelled in the relays, as a wait for TCP's timer. No real lossy link was tried.
