@@ -35,4 +35,6 @@ The three fixes of the play were only read. A worker that restarts numbers its t
 | Two years of weekly imports, logs and moved dates | c7c6a719 | No reason needed |
 | `halvard` at 2% | d64ae287 | A `go`, with at most 683,719 unknown users, as in model 6 |
 
+A comparison of 200 fresh plays was ended unfinished after 15 minutes, on two crowded cores.
+
 Two rules changed afterwards. d8af0a78 bears only on the lottery with the most load, and e69fec80 only on plans whose sites change.
