@@ -40,6 +40,8 @@ type theatre struct {
 	// slowness multiplies a worker's times, and mishap is what its troupes end in.
 	slowness map[string]float64
 	mishap   map[string]func(link.Seat) error
+	// diesAfter holds how far some workers get in their first cue.
+	diesAfter map[string]time.Duration
 	// heard holds the frontier of each live troupe's last cue.
 	heard    map[uint64]int64
 	cast     map[string]int
@@ -114,6 +116,10 @@ func (th *theatre) follow(
 			err = mishap(seat)
 		}
 	})
+	if life, dies := th.diesAfter[worker]; dies {
+		time.Sleep(life)
+		return nil, link.ErrGone
+	}
 	if err == nil && !parallel.Sleep(ctx, work) {
 		th.change(func() { delete(th.busy, worker) })
 		err = ctx.Err()
@@ -247,6 +253,38 @@ func TestReservesTakeALostWorkersPlace(t *testing.T) {
 			t.Errorf("they were cast as %v", th.cast)
 		}
 	})
+}
+
+// A worker is lost while all are being cast, or every few exchanges, and another joins a moment later.
+func TestChurnHasNoOtherTroupeCastAgain(t *testing.T) {
+	for _, every := range []int64{exchanges, 6} {
+		inTheatre(t, 8, func(t *testing.T, th *theatre) {
+			th.perCue = 10 * time.Millisecond
+			var losses, lost int
+			last := int64(-1)
+			replace := func() {
+				losses++
+				victim, next := fmt.Sprint(losses), 7+losses
+				th.mishap[victim], lost = gone, lost+th.cast[victim]
+				time.AfterFunc(time.Second/10, func() { th.hire(next, next+1) })
+			}
+			th.diesAfter = map[string]time.Duration{"1": 2 * time.Second}
+			time.AfterFunc(2*time.Second, func() { th.change(replace) })
+			th.mustPerform(func(frontier int64) {
+				if frontier%every == every-1 && frontier > last && frontier < exchanges-1 {
+					last = frontier
+					replace()
+				}
+			})
+			cast := 0
+			for _, positions := range th.cast {
+				cast += positions
+			}
+			if cast != positions+lost {
+				t.Errorf("%d positions were cast for %d that were lost, in %d losses", cast, lost, losses)
+			}
+		})
+	}
 }
 
 func TestJitterMovesNoTroupe(t *testing.T) {

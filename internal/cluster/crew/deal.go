@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 )
@@ -40,10 +41,11 @@ func (c *Company) fill() error {
 		positions += r.Len()
 	}
 	if positions == c.model.Shards.Len() {
+		c.dealt = time.Now()
 		// In this order a worker mostly gets the same resolvers again, and may have some of their work in its caches.
 		slices.SortFunc(hands, func(a, b *hand) int { return cmp.Compare(a.Instance, b.Instance) })
 	} else {
-		hands = c.takers(hands, held, positions)
+		hands, c.forgone = c.takers(hands, held, positions), 0
 	}
 	for i, count := range deal(hands, held, positions) {
 		for count > 0 {
@@ -108,6 +110,17 @@ func (c *Company) loads() (worst, best float64) {
 		worst = max(worst, float64(positions)/h.power())
 	}
 	return worst, c.best
+}
+
+// hasDoubled reports whether even the least busy worker would have half as much, if all were dealt anew.
+func (c *Company) hasDoubled() bool {
+	_, best := c.loads()
+	for h, positions := range c.held() {
+		if float64(positions)/h.power() < 2*best {
+			return false
+		}
+	}
+	return true
 }
 
 // even has all dealt anew, if that has become worth its cost or nothing has been played yet. The others would only wait

@@ -29,10 +29,12 @@ type timing struct {
 	quickest time.Duration
 	// catchUp is the pace of a new troupe.
 	catchUp float64
+	// dealt is when all positions last were.
+	dealt time.Time
 	// best is as in loads, when the crew had had bestAt changes.
 	best   float64
 	bestAt int
-	// forgone is the time that even loads would lately have saved.
+	// forgone is the time that even loads would have saved, since a loss last made them uneven.
 	forgone time.Duration
 	// waited is how much longer the latest exchanges took than the conductor would have alone.
 	waited time.Duration
@@ -47,7 +49,7 @@ func (t *timing) roundTrip() time.Duration { return cmp.Or(t.quickest, 50*time.M
 
 // cost returns that of giving some workers a further load, while each begins afresh with its usual one.
 func (t *timing) cost(further, usual float64) time.Duration {
-	const least = 100 * time.Millisecond
+	const least = 200 * time.Millisecond // The conductor must add all up again.
 	return least + seconds(t.catchUp*(further+afreshPart*usual))
 }
 
@@ -126,8 +128,8 @@ func (c *Company) due(x *exchange) time.Duration {
 func (c *Company) hurry(x *exchange) {
 	const barelyBegun = time.Second / 2
 	spent, pace := time.Since(x.began), x.pace()
-	if worst, best := c.loads(); !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.cast }) {
-		if (spent < barelyBegun || worst >= 2*best) && c.even(true) {
+	if !slices.ContainsFunc(c.seats, func(s *seat) bool { return s.cast }) {
+		if (time.Since(c.dealt) < barelyBegun || c.hasDoubled()) && c.even(true) {
 			return
 		}
 	}
@@ -135,7 +137,7 @@ func (c *Company) hurry(x *exchange) {
 		return
 	}
 	if x.casting && !x.mending {
-		c.catchUp = pace
+		c.catchUp = c.paceSinceDealt(x)
 	}
 	due, held := c.due(x), c.held()
 	for h, r := range x.runners {
@@ -147,10 +149,16 @@ func (c *Company) hurry(x *exchange) {
 	}
 }
 
+// paceSinceDealt is that of a heat of new troupes. If one was lost, the others had begun before that heat.
+func (c *Company) paceSinceDealt(x *exchange) float64 {
+	_, best := c.loads()
+	return x.pace() + x.began.Sub(c.dealt).Seconds()/cmp.Or(best, x.mostLoad)
+}
+
 // learn takes an exchange that has ended.
 func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	c.ended = time.Now()
-	took, pace := c.ended.Sub(x.began), x.pace()
+	took := c.ended.Sub(x.began)
 	if x.packed != nil {
 		c.quickest = min(c.roundTrip(), took)
 	}
@@ -158,8 +166,8 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	for h, r := range x.runners {
 		h.lag = max(h.lag+r.took-due, 0)
 	}
-	if x.casting && !x.mending {
-		c.catchUp = cmp.Or(pace, c.catchUp)
+	if x.casting && !x.mending && x.pace() > 0 {
+		c.catchUp = c.paceSinceDealt(x)
 	}
 	if x.cue.Afresh {
 		return
