@@ -182,12 +182,12 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	return all
 }
 
-// sortCandidates prefers the workers of the conductor's coordinator a little, since their cues take one hop less.
+// sortCandidates prefers the workers of the conductor's coordinator, since any other costs every exchange a hop.
 func sortCandidates(all []candidate, near string) {
 	worth := func(w *candidate) float64 {
 		worth := w.rank / float64(1+w.plays+2*w.booked)
 		if w.Coordinator == near {
-			return 1.1 * worth
+			return 1.4 * worth
 		}
 		return worth
 	}
