@@ -40,7 +40,7 @@ The simulation found two mistakes in that. A late message from the earlier boot 
 | The replica listened while it could admit no call. | It echoes only what came after its listening. |
 | All come back from images. | No witness is left, so all listen. |
 
-The manual's assumption stands as it was. In effect, the 2.5 s in which a later replica must reach a founder may now lie up to 10 s before that founder's start. A suspended machine's clock may stand still, but that is a replica resumed from its memory, which is excluded already.
+**The cost** is one more sentence in the manual's assumptions. A witness that is cut off vouches for 10 s more. If within those the cluster makes the four changes that outgrow three founders, the other two return from images with their folders, and the witness is heard again, they do not listen. A suspended machine's clock may stand still, but that is a replica resumed from its memory, which is excluded already.
 
 800 simulated schedules with slips passed, and 150 at a distance. They restart all voters of an earlier time together, so they seldom have a witness to mislead. That rests on three scripted stories, each with a deliberate bug. The spin models have no time, and do not cover it. **Nobody else has tried to break it.**
 
