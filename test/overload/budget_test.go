@@ -3,6 +3,7 @@ package overload
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -35,6 +36,35 @@ func TestNoFailureIsSureOfAForwarderThatItsCacheMightHaveSpared(t *testing.T) {
 	const seed = 1012
 	whole := playAll(t, jobOf(t, reshapedCase(seed), seed))
 	compareWithCut(t, whole, whole.randomBudget(seed))
+}
+
+// Each asks a root that cannot serve it, but only until its cache has the new key. Drops move that time, or its retry.
+func TestNoFailureIsSureOfAForwarderWhoseCacheMayHaveRecovered(t *testing.T) {
+	var checkpoints strings.Builder
+	for hour := 252; hour < 400; hour += 6 {
+		fmt.Fprintf(&checkpoints, ", {id: c%d, at: %[1]dh}", hour)
+	}
+	for _, cure := range []string{"repair_after: 100h", "installs: [{at: 360h, anchors: [K1, K2]}]"} {
+		c := populationtest.Case{Plan: `
+start: 2030-01-01
+end: 20d
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -60d}}
+sites:
+  - {name: a, share: 100%, changes: [{at: 1d, udp_per_second: 1}, {at: 1d18h, udp_per_second: 1000000}]}
+  - {name: z, share: 0%, outages: [{from: 4d, for: 99d}]}
+steps: [{id: switch, at: 10d2h, sign: [K2]}` + checkpoints.String() + "]", Groups: `
+groups:
+  - {name: noisy, count: 40, users: 15000, software: dnsmasq, anchors: [other], offline: [{at: 2d, for: 100d}]}
+  - {name: isp, count: 8, forwarding: strict, restarts: [{at: 1d}], updates: manual, anchors: [K1], ` + cure + `}
+  - {name: box, count: 40, software: unbound, upstream: isp, forward_first: true, site: z, anchors: [K1, K2]}`}
+		t.Run(cure, func(t *testing.T) {
+			if len(compareWithCut(t, playAll(t, jobOf(t, c, 1)), 1)) == 0 {
+				t.Error("the play was not cut short")
+			}
+		})
+	}
 }
 
 // With other timers, each would have fetched again as soon as the limit was raised.

@@ -52,7 +52,8 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 		span = c.longestWith(r, verdict.SetOf(verdict.ClockError), span)
 		span.From += outstays
 		return span
-	case cause == verdict.UpstreamFailing && u.cachesRepaired:
+	case cause == verdict.UpstreamFailing && u.cachesRepaired,
+		r.behaviour.ForwardFirst && len(r.Upstreams) > 0: // However the root fails it, a cache may recover at any time.
 		recent.From -= ttl
 	default:
 		lasts = r.World.isUneventful(recent) || c.longestWith(r, beyondProbes, recent) == recent
