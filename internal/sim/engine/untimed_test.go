@@ -348,7 +348,12 @@ func TestAHoldDownThatBeginsLateNeedsItsLeewayToo(t *testing.T) {
 }
 
 func TestASightingJustBeforeABreakIsNoSureOne(t *testing.T) {
-	const box = "\n- {name: %s, count: 1, settings_before: [{%s, edns: 4000}]%s}"
+	const (
+		box = "\n- {name: %s, count: 1, settings_before: [{%s, edns: 4000}]%s}"
+		// It closes the zone, and leaves the last change open.
+		narrow = "}\nsites:\n- name: a\n  changes:\n  - {at: 1d6h, max_reply: 600}\n  - {at: 30d, max_reply: 1232"
+		late   = ", faults: [{from: 36d, for: 5d, kind: bad-signatures}]"
+	)
 	for _, c := range []struct {
 		zone, life string
 		mayFail    bool
@@ -356,6 +361,10 @@ func TestASightingJustBeforeABreakIsNoSureOne(t *testing.T) {
 		{"", ", offline: [{at: 1d6h, for: 30d}]", true},
 		{"", ", offline: [{at: 31d6h, for: 21d}]", true},
 		{", faults: [{from: 1d6h, for: 25d, kind: bad-signatures}]", "", true},
+		{late, ", software: bind, offline: [{at: 1d6h, for: 7d}]", true},
+		{late, ", offline: [{at: 1d6h, for: 7d}]", false},
+		{narrow, ", tcp: false", true},
+		{narrow, "", false},
 		{"", ", offline: [{at: 1d6h, for: 9d}]", false},
 		{"", ", offline: [{at: 9d, for: 30d}]", false},
 		{"", ", offline: [{at: 40d, for: 12d}]", false},

@@ -40,9 +40,23 @@ func (w *World) appendBreaks(breaks []keyset.Span, h *hazard, untimed fetcher, p
 	return keyset.Merge(breaks)
 }
 
+// withLargeSets adds each time in which the set may not get through a way.
+func (w *World) withLargeSets(breaks []keyset.Span, h *hazard, way way) []keyset.Span {
+	for _, then := range w.layouts {
+		narrowest := then.wayThrough(way.fetchers).narrowest
+		for _, size := range w.sizes {
+			large := keyset.Span{From: max(size.From, then.lasts.From), To: min(size.To, then.lasts.To)}
+			if int(size.bytes) > narrowest && large.From < min(large.To, h.To) {
+				breaks = append(breaks, large)
+			}
+		}
+	}
+	return keyset.Merge(breaks)
+}
+
 // mayBeBroken reports whether a break may come before either sighting, and put the second off until the takeover is
 // within the leeway. The fetcher's hour is open from a given second on.
-func (h *hazard) mayBeBroken(f fetcher, open int64, breaks []keyset.Span) (broken bool) {
+func (w *World) mayBeBroken(h *hazard, f fetcher, open int64, breaks []keyset.Span) (broken bool) {
 	given := func(m population.Mended) bool { return m.Keys&h.setsBack != 0 && m.At < h.To }
 	if len(breaks) == 0 || slices.ContainsFunc(f.Mends, given) {
 		return false
@@ -71,5 +85,12 @@ func (h *hazard) mayBeBroken(f fetcher, open int64, breaks []keyset.Span) (broke
 		}
 	}
 	holdDown := f.Profile.HoldDown(h.lingers)
+	for i := 0; f.Profile.UnverifiedResetsTimers && broken && i < len(w.hazards); i++ {
+		fault := &w.hazards[i] // It may begin the hold-down again.
+		bad := fault.setsBack == 0 && fault.sites.unsound|fault.sites.expired != 0
+		if bad && fault.To > first && fault.From < min(last+holdDown+h.leeway, h.To) {
+			last = max(last, sight(fault.To, fault.To+fault.lingers))
+		}
+	}
 	return sight(first+holdDown, last+holdDown)+h.leeway > h.To && broken
 }
