@@ -16,8 +16,12 @@ type Team struct {
 	idle atomic.Int64
 	// lately is about the nanoseconds that a loop has taken.
 	lately atomic.Int64
-	once   sync.Once
 	calls  chan func()
+
+	mu sync.Mutex
+	// helpers counts them, idle or not. While there is any chore, there is one.
+	helpers int
+	chores  []func() bool
 }
 
 // brief is also how long a helper stays. See journal/cost-of-a-try.md.
@@ -29,7 +33,6 @@ func (t *Team) ForIf(worthSharing bool, n int, do func(i int)) {
 		ForIf(worthSharing, n, do)
 		return
 	}
-	t.once.Do(func() { t.calls = make(chan func(), runtime.GOMAXPROCS(0)) })
 	var next, left atomic.Int64
 	var failure atomic.Pointer[error]
 	done, began := make(chan struct{}), time.Now()
@@ -48,7 +51,9 @@ func (t *Team) ForIf(worthSharing bool, n int, do func(i int)) {
 		if t.claim() {
 			t.calls <- help
 		} else {
-			go t.serve(help)
+			t.mu.Lock()
+			t.hire(help)
+			t.mu.Unlock()
 		}
 	}
 	help()
@@ -69,6 +74,33 @@ func (t *Team) TryIf(worthSharing bool, n int, do func(i int) error) error {
 	return cmp.Or(errs...)
 }
 
+// Meanwhile has a helper call a chore until that reports that it is done, whenever no loop needs the helper.
+// Each call should be short, and must not panic. Without a second core, nobody makes any.
+func (t *Team) Meanwhile(chore func() (more bool)) {
+	if t == nil || runtime.GOMAXPROCS(0) == 1 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.chores = append(t.chores, chore)
+	if t.helpers < runtime.GOMAXPROCS(0)-1 {
+		t.hire(func() {})
+	}
+}
+
+// hire starts a helper with its first call.
+func (t *Team) hire(call func()) {
+	if t.calls == nil {
+		t.calls = make(chan func(), runtime.GOMAXPROCS(0))
+	}
+	t.helpers++
+	go func() {
+		for ; call != nil; call = t.await() {
+			call()
+		}
+	}()
+}
+
 // claim takes one of the idle helpers, if there is any.
 func (t *Team) claim() bool {
 	for idle := t.idle.Load(); idle > 0; idle = t.idle.Load() {
@@ -79,29 +111,56 @@ func (t *Team) claim() bool {
 	return false
 }
 
-func (t *Team) serve(call func()) {
-	for ; call != nil; call = t.await() {
-		call()
+// await returns the next call, or nil if the helper leaves. Whatever else is ready to run goes first.
+func (t *Team) await() func() {
+	const mostPauses = 1 << 8 // A test's clock may stand still.
+	var chore func() bool
+	// One thread is left to the caller, and to hear the network.
+	needed := t.idle.Add(1) < int64(runtime.GOMAXPROCS(0))
+	stays := needed && t.lately.Load() < int64(brief)
+	for since, pauses := time.Now(), 0; ; pauses++ {
+		select {
+		case call := <-t.calls:
+			if chore != nil {
+				t.Meanwhile(chore)
+			}
+			return call
+		default:
+			runtime.Gosched()
+		}
+		if chore == nil {
+			var left bool
+			chore, left = t.takeChore(needed, !stays || time.Since(since) > brief || pauses > mostPauses)
+			if left {
+				return nil
+			}
+		}
+		if chore == nil {
+			t.pause()
+		} else if !chore() {
+			chore = nil
+		}
 	}
 }
 
-// await returns the next call, or nil if none comes soon. Whatever else is ready to run goes first.
-func (t *Team) await() func() {
-	const looks, mostPauses = 1 << 12, 1 << 10 // A test's clock may stand still.
-	// One thread is left to hear the network.
-	stays := t.idle.Add(1) < int64(runtime.GOMAXPROCS(0)) && t.lately.Load() < int64(brief)
-	for began, pauses := time.Now(), 0; ; pauses++ {
-		for i := 0; stays && i < looks && len(t.calls) == 0; {
-			i++
-		}
-		select {
-		case call := <-t.calls:
-			return call
-		default:
-		}
-		if (!stays || time.Since(began) > brief || pauses > mostPauses) && t.claim() {
-			return nil
-		}
-		runtime.Gosched()
+// takeChore returns one, if there is any for the helper. Otherwise that leaves, if it wants to and no call is for it.
+func (t *Team) takeChore(needed, leaves bool) (chore func() bool, left bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.chores) > 0 && (needed || t.helpers == 1) {
+		chore, t.chores[0] = t.chores[0], nil
+		t.chores = t.chores[1:]
+	} else if leaves && t.claim() {
+		t.helpers--
+		return nil, true
+	}
+	return chore, false
+}
+
+// pause spins for some microseconds, unless a call comes.
+func (t *Team) pause() {
+	const looks = 1 << 14
+	for i := 0; i < looks && len(t.calls) == 0; {
+		i++
 	}
 }

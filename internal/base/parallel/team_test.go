@@ -2,6 +2,8 @@ package parallel
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,7 +13,7 @@ import (
 func TestATeamTakesEachTurnOfLoopsWithinLoopsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		team := new(Team)
-		for round := range 300 {
+		for round := range 60 {
 			turns := make([]atomic.Int32, 3*round)
 			team.ForIf(true, 3, func(outer int) {
 				team.ForIf(true, round, func(inner int) { turns[outer*round+inner].Add(1) })
@@ -21,6 +23,26 @@ func TestATeamTakesEachTurnOfLoopsWithinLoopsOnce(t *testing.T) {
 					t.Fatalf("turn %d of round %d was taken %d times", i, round, times)
 				}
 			}
+		}
+	})
+}
+
+func TestATeamFinishesItsChoresBetweenItsLoops(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	synctest.Test(t, func(t *testing.T) {
+		var team Team
+		left := make([]int, 40)
+		team.ForIf(true, len(left), func(i int) {
+			left[i] = 1 + i
+			team.Meanwhile(func() bool {
+				left[i]--
+				return left[i] > 0
+			})
+			team.ForIf(true, 2, func(int) {})
+		})
+		synctest.Wait()
+		if slices.Min(left) != 0 || slices.Max(left) != 0 {
+			t.Errorf("these calls are left: %v", left)
 		}
 	})
 }

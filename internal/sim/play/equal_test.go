@@ -41,8 +41,8 @@ func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Co
 	return troupe.Config{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End}
 }
 
-// company returns a cast of troupes that share only encoded messages. Now and then it loses one, or leaves
-// them no ration.
+// company returns a cast of troupes that share only encoded messages. Now and then it loses one, leaves
+// them no ration, or gives them time to get ahead.
 func company(config troupe.Config, random *rand.Rand) play.Cast {
 	shards := config.Roster.Shards()
 	troupes, rounds := make([]*troupe.Troupe, min(shards, 1+random.IntN(3))), 0
@@ -64,6 +64,7 @@ func company(config troupe.Config, random *rand.Rand) play.Cast {
 			}
 			answers = append(answers, new(troupe.Answer))
 			must.Have(0, answers[i].UnmarshalBinary(must.Have(must.Have(troupes[i].Follow(ctx, &cue)).MarshalBinary())))
+			troupes[i].GetAhead([]int{0, 1, math.MaxInt}[random.IntN(3)])
 		}
 		rounds++
 		if random.IntN(rounds+8) == 0 {

@@ -82,19 +82,21 @@ type part struct {
 	spelt   []load.Draw
 	told    told
 	flipped []flip
-	found   Findings
-	sheet   sheet
-	outbox  outbox
-	bounds  []bounds
-	counter load.Count
-	dials   dials
+	// found and outbox are for the next answer, and reported and sent those of the last.
+	found, reported Findings
+	outbox, sent    *outbox
+	sheet           sheet
+	bounds          []bounds
+	counter         load.Count
+	dials           dials
 
 	player fastforward.Player
 	log    load.Log
 	drawn  lastDrawn
-	// ahead is the cue's, until so many entries as the ration have been logged.
-	ahead  int64
-	ration int
+	// goal is the cue's Ahead, or later in a headStart. So is ahead, until so many entries as the ration are logged.
+	goal, ahead int64
+	ration      int
+	headStart   headStart
 	// each is the troupe's entriesEach, and tidied what the part held after it was last tidied.
 	each   int
 	tidied int64
@@ -148,7 +150,8 @@ func newPart(t *Troupe, actors, peers int) *part {
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make([]uint8, actors+1),
-		sheet: sheet{cells: make([]load.Rate, len(t.Root.Sites)<<siteShift<<load.PageBits)},
+		sheet:  sheet{cells: make([]load.Rate, len(t.Root.Sites)<<siteShift<<load.PageBits)},
+		outbox: new(outbox), sent: new(outbox),
 		peers: peers, clients: map[population.Met][]int32{},
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
@@ -173,14 +176,19 @@ func (p *part) add(r role) {
 func (p *part) begin(ctx context.Context) {
 	const spareRations = 1 << 15 // A few actors may have most of a round's entries.
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
+	p.reported = p.cue.NoFindings()
+	p.reported.Work, p.reported.Logged = p.found.Work, p.found.Logged // Those are of its headStart.
+	p.reported.Watched = p.found.Watched
 	p.found, p.played = p.cue.NoFindings(), p.played[:0]
+	p.goal = p.cue.Ahead
 	p.ahead, p.ration = p.cue.Ahead, min(p.cue.Ration, p.each)*(len(p.actors)+spareRations/p.peers)
-	p.outbox.empty()
+	p.sent.empty()
 	if p.voided == p.round-1 {
 		clear(p.replaced)
 	}
 	if p.cue.Afresh {
 		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
+		p.outbox.empty()
 		p.tellAgain()
 	}
 	p.pass(p.cue.Frontier)
@@ -215,7 +223,7 @@ func (p *part) tellAgain() {
 // hasMuchToDo guesses whether the cue is worth waking other threads for, if the part's peers have as much.
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
-	cue, work := &p.cue, perTurn*p.found.Flips
+	cue, work := &p.cue, perTurn*p.reported.Flips
 	if cue.Afresh || p.bounds[0].until < cue.Ahead {
 		return true
 	}

@@ -69,7 +69,7 @@ func TestASlotKeepsItsOrderAcrossRolls(t *testing.T) {
 }
 
 func TestNoVoidLineStandsAgainWhenItsEditionComesRound(t *testing.T) {
-	p := &part{Troupe: new(Troupe), editions: []uint16{0}, peers: 1}
+	p := &part{Troupe: new(Troupe), editions: []uint16{0}, peers: 1, sent: new(outbox)}
 	p.postpone(&line{owner: p.ownerOf(0)})
 	for range 1 << editionBits {
 		p.round++

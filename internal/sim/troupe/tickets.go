@@ -193,7 +193,7 @@ func (p *part) tell(s *slot, zero int64) {
 func (p *part) endPage(place int) {
 	for lane := range p.sheet.lanes {
 		if p.slots[place].watched>>lane.Site()&1 == 1 {
-			p.sheet.read(lane, int32(p.zeroOf(place)), &p.outbox)
+			p.sheet.read(lane, int32(p.zeroOf(place)), p.outbox)
 		} else {
 			p.sheet.fold(lane, p.bounds[lane.Site()].foldOf(p.zeroOf(place), lane.Way()))
 		}

@@ -3,7 +3,7 @@
 // Each resolver that can load the root is an actor (actor.go). It runs ahead, and logs what it sends (script.go) and
 // which draws its course rests on (tickets.go, trust.go). A [Cue] brings corrected shares. The troupe then gives a turn
 // to those actors that have a draw which now falls the other way (check.go), and to those whose logs end too soon
-// (turn.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go), and
+// (turn.go, ahead.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go), and
 // elsewhere only as a bound for each page (bounds.go). What it holds meanwhile depends on its room (room.go).
 //
 // Actors are dealt out to parts, one for each thread, which share nothing but the shares and the histories of shared
@@ -12,6 +12,7 @@ package troupe
 
 import (
 	"context"
+	"sync"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -46,7 +47,9 @@ type Troupe struct {
 	shares *load.Shares
 	scene  *fastforward.Scene
 	cast
-	cue Cue
+	// gate keeps a part that is getting ahead from seeing the rest change.
+	gate sync.RWMutex
+	cue  Cue
 	// ttl is that of the key set at the frontier.
 	ttl int64
 	// round counts the cues.
@@ -78,7 +81,6 @@ func New(ctx context.Context, config Config) (*Troupe, error) {
 // Follow carries out a cue. The first must be Afresh. After an error, the troupe is of no more use.
 func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.take(cue)
-	t.stock = t.findStock()
 	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown, Ration: t.entriesEach()}
 	var played []*cache
 	for _, tier := range t.tiers {
@@ -88,8 +90,8 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 		}
 		for _, p := range tier {
 			played = append(played, p.played...)
-			answer.Add(&p.found)
-			p.outbox.handIn(answer)
+			answer.Add(&p.reported)
+			p.sent.handIn(answer)
 		}
 	}
 	t.checked = answer.Checked
@@ -97,6 +99,8 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 }
 
 func (t *Troupe) take(cue *Cue) {
+	t.gate.Lock()
+	defer t.gate.Unlock()
 	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
@@ -121,10 +125,14 @@ func (t *Troupe) take(cue *Cue) {
 		}
 	}
 	t.distrust()
+	t.stock = t.findStock()
 }
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
+	if p.headStart.failure != nil {
+		return p.headStart.failure
+	}
 	p.begin(ctx)
 	p.keepToRoom()
 	p.splitCrowded()
@@ -147,6 +155,12 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.outbox.sift()
 	for site := range p.bounds {
 		p.tellBounds(site)
+	}
+	p.reported.Add(&p.found)
+	p.found = Findings{}
+	p.sent, p.outbox = p.outbox, p.sent
+	if round := p.round; p.offerAhead() {
+		p.cue.Team.Meanwhile(func() bool { return p.getAhead(round) })
 	}
 	return nil
 }

@@ -19,10 +19,7 @@ func (p *part) giveTurns() error {
 		if int64(p.soonest[word]) < p.ahead {
 			due = p.findDue(word)
 		}
-		for ; due != 0; due &= due - 1 {
-			i := bits.TrailingZeros64(due)
-			p.due = append(p.due, cued{int32(word*64 + i), summoned>>i&1 == 1})
-		}
+		p.call(word, due, summoned)
 		p.summoned[word] = 0
 		if len(p.due) >= fetchedAtOnce {
 			if err := p.takeTurns(); err != nil {
@@ -35,6 +32,14 @@ func (p *part) giveTurns() error {
 		p.found.Complete = min(int64(slices.Min(p.soonest)), p.cue.Ahead)
 	}
 	return err
+}
+
+// call adds those of 64 actors that are due.
+func (p *part) call(word int, due, summoned uint64) {
+	for ; due != 0; due &= due - 1 {
+		i := bits.TrailingZeros64(due)
+		p.due = append(p.due, cued{int32(word*64 + i), summoned>>i&1 == 1})
+	}
 }
 
 // A cued actor is about to have a turn. Its log begins again if it was summoned.
@@ -66,7 +71,7 @@ func (p *part) takeTurns() error {
 	p.fetch()
 	p.withdrawLines(p.due)
 	for _, c := range p.due {
-		if c.again || int64(p.horizons[c.place]) < p.ahead { // The ration may have run out meanwhile.
+		if c.again || int64(p.horizons[c.place]) < p.ahead && p.mayTurn(c.place) { // The ration may have run out.
 			if err := p.unfoldAndTurn(c.place, c.again); err != nil {
 				return err
 			}
@@ -177,7 +182,7 @@ func (p *part) run(place int32, from int64) bool {
 
 // limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.
 func (p *part) limitAt(home uint8, reach int32) int64 {
-	return min(max(p.calm[home], p.cue.Ahead+int64(reach)*p.ttl/2), p.Until)
+	return min(max(p.calm[home], p.goal+int64(reach)*p.ttl/2), p.Until)
 }
 
 // grown and flooded end the log of the actor at hand once that has used up its reach.

@@ -83,7 +83,7 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 		p.left = min(max(reach, 2)<<a.stumbles, p.furthest)
 		limit = p.limitAt(base.Home(), min(reach, calmReach)<<a.stumbles)
 	case p.left < wary:
-		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
+		limit = min(limit, p.goal+int64(p.left)*p.ttl)
 	}
 	for _, met := range p.player.Caches() {
 		if c := p.caches[met]; c != nil {

@@ -1,0 +1,80 @@
+package troupe
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+)
+
+// Most turns only make a log longer, against guessed shares, and so need not wait for the next cue. A part that has
+// answered takes those in the time in which it would wait for its peers and the leader. They count as the end of its
+// round. All that they send lies beyond the cue's Ahead, so it is soon enough to tell of that in the next answer.
+
+// A headStart is how a part gets on with that.
+type headStart struct {
+	// word is as in soonest: the next in which it looks for actors.
+	word int
+	// It may log so many more entries until the frontier has come to renewedAt.
+	entries   int
+	renewedAt int64
+	// failure is for the next cue.
+	failure error
+}
+
+// offerAhead readies a part that has answered, and reports whether it has any turn to take.
+func (p *part) offerAhead() bool {
+	cue, h := &p.cue, &p.headStart
+	h.word = len(p.soonest)
+	if p.ahead < cue.Ahead || p.silent || p.isTight() {
+		return false
+	}
+	if cue.Frontier >= h.renewedAt {
+		h.entries, h.renewedAt = p.ration, cue.Ahead
+	}
+	p.goal = min(cue.Ahead+min(cue.Ahead-cue.Frontier, VolumeSeconds(p.ttl)), p.Until)
+	p.ahead, p.ration = p.goal, h.entries
+	if h.entries <= 0 || int64(slices.Min(p.soonest)) >= p.goal {
+		return false
+	}
+	h.word, p.looked = 0, 0
+	p.player.Interrupted = func() error { return nil } // The cue's call is over.
+	return true
+}
+
+// GetAhead has each part take about so many of those turns, as if it had had that much time since its answer.
+func (t *Troupe) GetAhead(turns int) {
+	for _, p := range t.tiers[len(t.tiers)-1] {
+		for left := turns; left > 0 && p.getAhead(t.round); {
+			left -= fetchedAtOnce
+		}
+	}
+}
+
+// getAhead takes a few turns, unless a cue has come since some round. It reports whether there may be more.
+func (p *part) getAhead(round uint32) bool {
+	if !p.gate.TryRLock() {
+		return false
+	}
+	defer p.gate.RUnlock()
+	h := &p.headStart
+	if p.round != round {
+		return false
+	}
+	for ; h.word < len(p.soonest) && len(p.due) < fetchedAtOnce; h.word++ {
+		if int64(p.soonest[h.word]) < p.ahead {
+			p.call(h.word, p.findDue(h.word), 0)
+		}
+	}
+	h.failure = parallel.Catch(p.takeTurns)
+	h.entries = p.ration - p.found.Logged
+	return h.failure == nil && h.word < len(p.soonest) && p.ahead == p.goal
+}
+
+// mayTurn reports whether an actor that is due may have its turn. Once the part has answered, its log must only grow.
+func (p *part) mayTurn(place int32) bool {
+	if p.goal == p.cue.Ahead {
+		return true
+	}
+	head := &p.runnersOf(place).head
+	return head.Stands() && head.IsWhole() && !head.IsMidway()
+}
