@@ -69,7 +69,7 @@ func (j *Job) Alone(c Casting, threads int) Company {
 		answer, err := all.Follow(ctx, cue)
 		return []*troupe.Answer{answer}, err
 	}
-	const resolversPerThread, slackPerThread = 1 << 10, 64
-	slack := slackPerThread * (min(threads, j.roster.Len()/resolversPerThread+1) - 1)
+	const resolversPerThread, slackPerPart = 1 << 10, 64
+	slack := slackPerPart * (troupe.PartsFor(min(threads, j.roster.Len()/resolversPerThread+1), j.roster.Len()) - 1)
 	return Company{Cast: cast, Slack: func() int { return max(slack, 0) + j.roster.Len()>>14 }}
 }

@@ -32,7 +32,7 @@ type actor struct {
 // oneMore adds to a count, unless that is the most.
 func oneMore(count uint8) uint8 { return max(count+1, count) }
 
-// A part is the actors of one thread.
+// A part is some actors, which one thread plays at a time.
 type part struct {
 	*Troupe
 	actors []actor

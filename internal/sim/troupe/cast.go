@@ -161,6 +161,16 @@ func (t *Troupe) callCache(met population.Met, byDepth *[][]role) error {
 // neighbours is how many a part gets at a time: few, so that all have about the same to do in any round.
 const neighbours = 16
 
+// PartsFor returns how many parts so many threads play, with ample room. Of many threads some are always late or slow,
+// and the others can then take their second part.
+func PartsFor(threads, actors int) int {
+	const many, fewestInPart = 16, 1 << 13
+	if threads < many || actors < 2*threads*fewestInPart {
+		return threads
+	}
+	return 2 * threads
+}
+
 // deal makes a tier.
 func (t *Troupe) deal(lists [][]role) {
 	var hands [][]role
@@ -172,7 +182,11 @@ func (t *Troupe) deal(lists [][]role) {
 	if count > 0 && hands[0][0].silent { // Every troupe plays most of the caches, and everybody else waits for those.
 		fewestInPart = 1 << 7
 	}
-	tier := make([]*part, max(min(count/fewestInPart+1, t.Threads), neighbours*len(hands)/(mostInPart-neighbours)+1))
+	parts := min(count/fewestInPart+1, t.Threads)
+	if t.entriesEach() == MostRation {
+		parts = PartsFor(parts, count)
+	}
+	tier := make([]*part, max(parts, neighbours*len(hands)/(mostInPart-neighbours)+1))
 	parallel.For(len(tier), func(number int) {
 		own, actors := handsOf(hands, number, len(tier)), 0
 		for _, hand := range own {

@@ -6,7 +6,7 @@
 // (turn.go, ahead.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go), and
 // elsewhere only as a bound for each page (bounds.go). What it holds meanwhile depends on its room (room.go).
 //
-// Actors are dealt out to parts, one for each thread, which share nothing but the shares and the histories of shared
+// Actors are dealt out to parts, one or two for each thread, which share nothing but the shares and the histories of shared
 // caches. Each troupe plays the caches that its actors ask. Whenever one is played again, so are those (cast.go).
 package troupe
 
