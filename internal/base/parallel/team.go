@@ -10,6 +10,7 @@ import (
 
 // A Team takes the turns of many short loops, one soon after another. Go wakes its threads one by one, which on many
 // cores takes longer than such a loop. So while the loops are brief, a helper that is done stays awake for the next.
+// Between loops, the helpers do its chores.
 // The zero value is ready for use, and needs no closing. A nil one has no helpers that stay.
 type Team struct {
 	// idle counts the helpers that are awake, less the calls that are on their way to them.
@@ -24,7 +25,7 @@ type Team struct {
 	chores  []func() bool
 }
 
-// brief is also how long a helper stays. See journal/cost-of-a-try.md.
+// brief is also how long a helper stays. See journal/wait-of-the-play.md.
 const brief = 2 * time.Millisecond
 
 // ForIf is that of the package. The caller takes turns too.

@@ -32,7 +32,7 @@ func (p *part) offerAhead() bool {
 		h.entries, h.renewedAt = p.ration, cue.Ahead
 	}
 	p.goal = min(cue.Ahead+min(cue.Ahead-cue.Frontier, VolumeSeconds(p.ttl)), p.Until)
-	p.ahead, p.ration = p.goal, h.entries
+	p.ahead = p.goal
 	if h.entries <= 0 || int64(slices.Min(p.soonest)) >= p.goal {
 		return false
 	}
@@ -65,8 +65,11 @@ func (p *part) getAhead(round uint32) bool {
 			p.call(h.word, p.findDue(h.word), 0)
 		}
 	}
+	const mostAtOnce = 1 << 15 // The next cue waits for them.
+	before := p.found.Logged
+	p.ration = before + min(h.entries, mostAtOnce)
 	h.failure = parallel.Catch(p.takeTurns)
-	h.entries = p.ration - p.found.Logged
+	h.entries -= p.found.Logged - before
 	return h.failure == nil && h.word < len(p.soonest) && p.ahead == p.goal
 }
 

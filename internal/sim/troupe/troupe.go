@@ -3,11 +3,12 @@
 // Each resolver that can load the root is an actor (actor.go). It runs ahead, and logs what it sends (script.go) and
 // which draws its course rests on (tickets.go, trust.go). A [Cue] brings corrected shares. The troupe then gives a turn
 // to those actors that have a draw which now falls the other way (check.go), and to those whose logs end too soon
-// (turn.go, ahead.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go), and
-// elsewhere only as a bound for each page (bounds.go). What it holds meanwhile depends on its room (room.go).
+// (turn.go, ahead.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go),
+// and elsewhere only as a bound for each page (bounds.go). What it holds meanwhile depends on its room (room.go).
 //
-// Actors are dealt out to parts, one or two for each thread, which share nothing but the shares and the histories of shared
-// caches. Each troupe plays the caches that its actors ask. Whenever one is played again, so are those (cast.go).
+// Actors are dealt out to parts, one or two for each thread, which share nothing but the shares and the histories of
+// shared caches. Each troupe plays the caches that its actors ask. Whenever one is played again, so are those
+// (cast.go).
 package troupe
 
 import (
