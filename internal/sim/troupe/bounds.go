@@ -2,7 +2,6 @@ package troupe
 
 import (
 	"math"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
@@ -53,34 +52,16 @@ type bounded struct {
 	// fullest is the most in any of those.
 	singles [keyset.Transports][16]uint32
 	fullest lanes
-	// tickets holds those of each way, or nil if it has none.
-	tickets [load.OverBoth]*fold
+	// tickets adds up, for each way, the most that each round has added to any second.
+	tickets load.Traffic
 }
 
-// A fold holds some tickets of a page, by the last bits of their second.
-type fold struct {
-	peak  load.Rate
-	cells [load.FoldedCells]load.Rate
-}
-
-var spareFolds = sync.Pool{New: func() any { return new(fold) }}
-
-func (f *fold) most() load.Rate {
-	if f == nil {
-		return 0
+// addTickets raises that of a second's page.
+func (b *bounds) addTickets(at int64, way load.Way, most load.Rate) {
+	if most > 0 {
+		b.pages[pageOf(at)-b.first].tickets[way-1] += most
+		b.grown = true
 	}
-	return f.peak
-}
-
-// foldOf returns that for the tickets of some way in a second's page, which are about to change.
-func (b *bounds) foldOf(at int64, way load.Way) *fold {
-	f := &b.pages[pageOf(at)-b.first].tickets[way-1]
-	if *f == nil {
-		*f, _ = spareFolds.Get().(*fold)
-		**f = fold{}
-	}
-	b.grown = true
-	return *f
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }
@@ -90,11 +71,6 @@ func (b *bounds) pass(frontier int64) {
 	for ; len(b.pages) > 0 && b.first < pageOf(frontier); b.first++ {
 		for transport := range keyset.Transports {
 			b.flowing[transport] += b.pages[0].steps[transport]
-		}
-		for _, f := range b.pages[0].tickets {
-			if f != nil {
-				spareFolds.Put(f)
-			}
 		}
 		b.pages = b.pages[1:]
 	}
@@ -175,7 +151,7 @@ func (p *part) tellBounds(site int) {
 		for i := 0; i < len(pages) && grain >= 0; i++ {
 			page := &pages[i]
 			flowing += page.steps[transport]
-			tickets := page.tickets[transport].most() + page.tickets[load.OverBoth-1].most()
+			tickets := page.tickets[transport] + page.tickets[load.OverBoth-1]
 			bound := max(flowing+page.tries[transport]+page.fullest[transport]+tickets, grain)
 			if bound > grain && grain > 0 {
 				bound += grain - 1 - (bound-1)%grain

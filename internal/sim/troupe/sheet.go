@@ -2,7 +2,6 @@ package troupe
 
 import (
 	"math/bits"
-	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 )
@@ -22,7 +21,7 @@ func (s *sheet) add(lane Figure, second int64, amount load.Rate) {
 	s.used[uint8(lane)/64] |= 1 << (lane % 64)
 }
 
-// lanes yields those that are used. Each must then be read or folded.
+// lanes yields those that are used. Each must then be taken.
 func (s *sheet) lanes(yield func(Figure) bool) {
 	for word, rest := range s.used {
 		for s.used[word] = 0; rest != 0; rest &= rest - 1 {
@@ -55,8 +54,8 @@ func (s *sheet) read(lane Figure, zero int32, o *outbox) {
 	})
 }
 
-// fold takes a lane, and adds it to a fold.
-func (s *sheet) fold(lane Figure, f *fold) {
-	s.take(lane, func(second int, amount load.Rate) { f.cells[second&(load.FoldedCells-1)] += amount })
-	f.peak = slices.Max(f.cells[:])
+// peak takes a lane, and returns the most that it adds to any second.
+func (s *sheet) peak(lane Figure) (most load.Rate) {
+	s.take(lane, func(_ int, amount load.Rate) { most = max(most, amount) })
+	return most
 }

@@ -195,7 +195,7 @@ func (p *part) endPage(place int) {
 		if p.slots[place].watched>>lane.Site()&1 == 1 {
 			p.sheet.read(lane, int32(p.zeroOf(place)), p.outbox)
 		} else {
-			p.sheet.fold(lane, p.bounds[lane.Site()].foldOf(p.zeroOf(place), lane.Way()))
+			p.bounds[lane.Site()].addTickets(p.zeroOf(place), lane.Way(), p.sheet.peak(lane))
 		}
 	}
 }
