@@ -60,7 +60,7 @@ A troupe had no runners unless a third of the budget held two whole ones for eac
 | 1,100 MiB, 0.8, without the memory guard | | 75 |
 | 1,300 MiB, 0.95, with it | | 331 |
 
-**The manual's least, 0.5 KB, is still a cliff.** At the storm the play holds about 620 bytes for each actor: 72 for the actor, 128 to 150 folded, and 400 in lines, tickets, points and the conductor's blocks. Once that is over four fifths of the budget, the troupe is cast again without runners. To go on, shrink the lines and points, which outgrow their ration by half.
+**The manual's least, 0.5 KB, is still a cliff.** At the storm the play holds about 620 bytes for each actor: 72 for the actor, 128 to 150 folded, and 400 in lines, tickets, points and the conductor's blocks. Once that is over four fifths of the budget, the troupe is cast again without runners. To go on, shrink the lines and points, which outgrow their ration by half. [That was done later](wait-of-the-play.md#little-memory).
 
 | Also tried | Result |
 |---|---|
