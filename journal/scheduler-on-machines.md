@@ -32,3 +32,7 @@ The run with faults was void, because its script killed both coordinators.
 ## A second look
 
 The fixes that followed were never timed on machines. What does a `go` now wait for, and what does losing a tenth of the workers and the leader add? The cluster is the same.
+
+## A third look
+
+On other machines a calm `go` shed up to six workers, and had no reserves. Do narrower crews do better, does shedding pay, and are the stalls those of memory that the host has taken back?
