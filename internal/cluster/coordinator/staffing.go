@@ -16,8 +16,8 @@ const (
 	// fewestShardsShared is the least for which a play is worth exchanges between workers.
 	fewestShardsShared = 8
 	// Each further troupe loosens the bounds, and adds to what the conductor must take in. So a play gets at most
-	// mostThreads, or as many as give each mostPerThread shards. See journal/thousand-machines.md.
-	mostThreads, mostPerThread = 128, 16
+	// mostThreads, or as many as give each mostPerThread shards. See journal/scheduler-on-machines.md.
+	mostThreads, mostPerThread = 64, 16
 	// bytesPerShard is what a play needs to be quick.
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
