@@ -31,7 +31,7 @@ Steps acknowledged in all twelve schedules, and the share of calls that were ans
 
 The simulation found two mistakes in that. A late message from the earlier boot made the leader forget which proposals it had appended, and one was applied twice. With that mended, a replica and its twin fed on each other's probes. Now a boot that comes back within a term costs an election, as before.
 
-**Peers vouch.** This exception has been tried twice before. [The first](bugs/every-restart-listened-again.md) was dropped for gaining too little, and the second, a file, [let founders fork](bugs/quick-restart-let-founders-fork.md). Here no file is believed, but only a running process, by its own monotonic clock. Four things could make its word wrong:
+**Peers vouch.** This is **reverted**, since it too [let founders fork](bugs/vouching-let-founders-fork.md). The reasoning for it was as follows. The exception had been tried twice before. [The first](bugs/every-restart-listened-again.md) was dropped for gaining too little, and the second, a file, [let founders fork](bugs/quick-restart-let-founders-fork.md). Here no file is believed, but only a running process, by its own monotonic clock. Four things could make its word wrong:
 
 | Danger | Guard |
 |---|---|
@@ -42,8 +42,8 @@ The simulation found two mistakes in that. A late message from the earlier boot 
 
 **The cost** is one more sentence in the manual's assumptions. A witness that is cut off vouches for 10 s more. If within those the cluster makes the four changes that outgrow three founders, the other two return from images with their folders, and the witness is heard again, they do not listen. A suspended machine's clock may stand still, but that is a replica resumed from its memory, which is excluded already.
 
-800 simulated schedules with slips passed, and 150 at a distance. They restart all voters of an earlier time together, so they seldom have a witness to mislead. That rests on three scripted stories, each with a deliberate bug. The spin models have no time, and do not cover it. **Nobody else has tried to break it.**
+800 simulated schedules with slips passed, and 150 at a distance. They restart all voters of an earlier time together, so they seldom have a witness to mislead. That rests on three scripted stories, each with a deliberate bug. The spin models have no time, and do not cover it. [The first try to break it](trying-restarts.md) succeeded.
 
 ## Open
 
-At 200 ms, seed 1 still has no step acknowledged, and had none even without any listening. At 600 ms the ideal has none. `TestSchedules` is unchanged, and fails there for want of work. `TestDistantReplicas` saves its steps before its schedule.
+At 80 and 200 ms, seed 1 still has no step acknowledged. At 200 ms it had none even without any listening. At 600 ms the ideal has none. `TestSchedules` is unchanged, and fails there for want of work. `TestDistantReplicas` saves its steps before its schedule.

@@ -85,7 +85,6 @@ func (r *replicaNode) open() {
 		Send:      r.send,
 		Seated:    r.cluster.seated,
 		Aside:     r.aside,
-		Now:       func() time.Time { return time.Unix(0, 0).Add(r.now) },
 		RoundTrip: func(string) time.Duration { return r.roundTrip },
 
 		KnownRoster: r.folder.roster.Version, Listed: r.folder.roster.Names(replica.Voter, replica.Learner),

@@ -221,20 +221,6 @@ var bugs = []bug{
 		caughtAs: lostOrForked,
 	},
 	{
-		name: "vouch by old news", file: "journal/replica/vouch.go",
-		from: " && clock-w.echo < uint64(vouchFor/TickInterval)", to: "",
-		script: "WitnessThatWasPaused", caughtAs: "without listening",
-	},
-	{
-		name: "vouch for a replica that has forgotten a roster", file: "journal/replica/vouch.go",
-		from: " && word.vouch-1 <= c.store.newestRoster().Version", to: "",
-		script: "ForgottenARoster", caughtAs: "does not listen",
-	},
-	{
-		name: "vouch for a replica that was never heard", file: "journal/replica/vouch.go",
-		from: "w.echo != 0 && ", to: "", script: "BesideAWitness", caughtAs: "no witness is left",
-	},
-	{
 		name: "keep leading when most voters have restarted", file: "journal/replica/startup.go",
 		from: "o != p && o.counts()", to: "true",
 		script: "OutlastMostOfItsVoters", caughtAs: "without a word",

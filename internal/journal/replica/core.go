@@ -51,7 +51,7 @@ type CoreConfig struct {
 	// Aside runs slow work, such as a write, and then what that returns as it would a method of the Core.
 	// Without it, both run at once.
 	Aside func(work func() (then func()))
-	// Now dates the arrival of blobs, and what a replica vouches for. It is optional.
+	// Now dates the arrival of blobs, on which nothing in the Core depends. It is optional.
 	Now func() time.Time
 
 	// CheckpointEvery is the number of entries between checkpoints (256).
@@ -81,8 +81,7 @@ type Core struct {
 	declining uint64 // the term in which this leader has declined a change, until that is applied
 
 	knownRoster uint64 // the latest version that anybody has said is committed
-	started     time.Time
-	listened    int // the ticks since the first message arrived, which counts as one
+	listened    int    // the ticks since the first message arrived, which counts as one
 
 	ticks      int
 	led        int // the last tick at which it knew of a leader
@@ -121,11 +120,10 @@ type peer struct {
 
 	metIn uint64 // the last term for which this replica let that one stand first, or hurried to be first
 
-	withheld  withheld
-	standing  standing
-	admitted  admitted
-	polled    polled
-	witnessed witnessed
+	withheld withheld
+	standing standing
+	admitted admitted
+	polled   polled
 	// snapshotDue is the tick by which the peer must ask for more of a checkpoint. It is 0 if none is on offer.
 	snapshotDue int
 	verifying   bool // the last page of its download waits for a check of the disk
@@ -150,7 +148,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 
 	c := &Core{
 		cfg: cfg, group: cfg.Identity.group(), id: cfg.Identity.raftID(cfg.Identity.Name),
-		boot: cfg.Random.Uint64() | 1, met: map[uint64]*peer{}, knownRoster: cfg.KnownRoster, started: cfg.Now(),
+		boot: cfg.Random.Uint64() | 1, met: map[uint64]*peer{}, knownRoster: cfg.KnownRoster,
 	}
 	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine, cfg.Now)
 	if err != nil {
@@ -246,9 +244,6 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.listened > 0 {
 		c.listened++
-		if c.listened == c.cfg.Listen {
-			c.endListening()
-		}
 	}
 	if leader := c.raft.BasicStatus().Lead; leader != raft.None {
 		c.led, c.lastLeader = c.ticks, leader
@@ -298,7 +293,6 @@ func (c *Core) Receive(m Message) error {
 		return nil
 	}
 	c.hearPoll(p, said)
-	c.hearWitness(p, said.witness)
 	switch {
 	case m.Raft != nil:
 		return c.receiveRaft(p, m)
@@ -375,9 +369,6 @@ func (c *Core) addressed(to *peer, m Message) Message {
 	m.Lineage = c.store.lineage().encode()
 	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
 	own.poll = c.pollWordFor(to)
-	if m.Raft == nil {
-		own.witness = c.witnessWordFor(to)
-	}
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}

@@ -17,13 +17,10 @@ func Queued(messages []Message) []Message {
 // Lanes lists the connections that a message takes.
 func Lanes(m Message) []string {
 	switch {
-	case m.urgent:
-		return []string{"control", "bulk"}
 	case m.bulk:
 		return []string{"bulk"}
+	case m.urgent:
+		return []string{"control", "bulk"}
 	}
 	return []string{"control"}
 }
-
-// Listening reports whether the replica is still waiting for news of later ones.
-func (c *Core) Listening() bool { return c.listening() }

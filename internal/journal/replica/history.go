@@ -15,7 +15,7 @@ import (
 //
 //  12. A replica heeds any roster that a caller says is committed, as in point 10. Until it has caught up, it first
 //      listens for as long as such a call may take, and neither stands nor votes meanwhile. Whoever knows of a
-//      change or a recovery keeps calling the founders, and every replica that has been removed. See also vouch.go.
+//      change or a recovery keeps calling the founders, and every replica that has been removed.
 //  13. A replica gives no vote to an empty log unless it knows that no history has begun. A lone one makes no new file.
 //  14. A history's first leader draws a label for it. Replicas that have committed under different labels never talk.
 //

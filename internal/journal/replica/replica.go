@@ -181,7 +181,6 @@ type tag struct {
 	// writeTicks is what its last write took.
 	writeTicks uint64
 	poll       pollWord
-	witness    witnessWord
 }
 
 // numbers lists the fields as they travel. An earlier release reads the first four.
@@ -189,7 +188,6 @@ func (t *tag) numbers() []*uint64 {
 	return []*uint64{
 		&t.history, &t.marked, &t.roster, &t.full, &t.writeTicks,
 		&t.poll.asks, &t.poll.answers, &t.poll.term, &t.poll.commit, &t.poll.roster,
-		&t.witness.clock, &t.witness.echo, &t.witness.knows, &t.witness.vouch,
 	}
 }
 

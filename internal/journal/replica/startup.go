@@ -68,7 +68,7 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	c.stopOn(c.Flush())
 	before, restarted := p.boot, p.boot != 0
 	p.boot, p.admitted = boot, admitted{}
-	p.polled, p.witnessed.clock = polled{}, 0
+	p.polled = polled{}
 	p.standing.held = 0
 	state := c.raft.BasicStatus()
 	if restarted && state.Lead == c.id && c.canOutlast(p) {

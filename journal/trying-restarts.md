@@ -1,0 +1,3 @@
+# Trying to break the cheaper restarts
+
+[Vouching let founders fork](bugs/vouching-let-founders-fork.md), and is reverted.
