@@ -8,9 +8,12 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [exact-overload](exact-overload.md) | Why every query is played, and how the lottery is made fit for that |
 | [troupes](troupes.md) | How the play is shared between a leader and its workers |
 | [plays-as-tasks](plays-as-tasks.md) | How lotteries run side by side, and are reused after an amendment |
+| [trails](trails.md) | How a play follows an earlier one after a moved date |
 | [cost-of-a-try](cost-of-a-try.md) | What a played try costs, and why there is no tape |
+| [wait-of-the-play](wait-of-the-play.md) | Where a play's wait goes, and how little memory it can do with |
 | [one-pass](one-pass.md) | How often a resolver's quiet life is simulated |
 | [quiet-life](quiet-life.md) | What a whole resolver costs |
+| [instructions-of-a-life](instructions-of-a-life.md) | Why a resolver's life did not get twice as cheap |
 | [overload-in-the-past](overload-in-the-past.md) | Why a site that was short before the start is slow to play |
 | [runners](runners.md) | What an overloaded try costs, and why memory is most of that |
 | [sparse-pages](sparse-pages.md) | Why small populations were slow, why idle workers stay idle, and the roofline on 32 cores |
@@ -46,6 +49,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [evidence-as-facts](evidence-as-facts.md) | Why an update only adds dated facts, and how those are stored |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
+| [previewing-amendments](previewing-amendments.md) | How an amendment is shown before it is saved |
+| [sites-that-arrive](sites-that-arrive.md) | How a site arrives or changes in mid-rollover |
 | [cost-of-an-update](cost-of-an-update.md) | How an update comes to cost what it changes |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
 | [access-rules](access-rules.md) | How the importer tells whom a cache admits |
@@ -77,6 +82,9 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 |---|---|
 | [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
 | [distant-replicas](distant-replicas.md) | How the journal spans continents, and outlasts slow disks |
+| [restarts-and-elections](restarts-and-elections.md) | Why a restart costs no election, and when it need not listen |
+| [checking-the-distant-journal](checking-the-distant-journal.md) | What a second look at the distant journal and its tests found |
+| [a-crowd-costs-the-journal-little](a-crowd-costs-the-journal-little.md) | What a crowd of workers costs the journal |
 | [changing-members](changing-members.md) | How replicas and the authority are replaced, and a lost majority goes on |
 | [second-person](second-person.md) | How approvals and the planner's role are enforced |
 | [checkpoints](checkpoints.md) | How the log is bounded, and damage noticed |
@@ -120,6 +128,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [ci-stages](ci-stages.md) | How CI keeps its timed tests from starving |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [crews](crews.md) | How a play outlasts slow and lost machines |
+| [conductors-time](conductors-time.md) | Where a conductor's own time goes, and what shortened it |
 | [whole-runs](whole-runs.md) | How a sweep fills a cluster |
 | [scheduler-on-machines](scheduler-on-machines.md) | What the scheduler gains on 32 machines |
 | [freezes-on-a-budget](freezes-on-a-budget.md) | How freezes are tested within a memory budget |
@@ -154,8 +163,11 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [promises-of-model-7](promises-of-model-7.md) | Which promises a recorded history has checked, with crews and distant replicas |
 | [published-totals](published-totals.md) | Published totals, and the 2018 example |
 | [search-budget](search-budget.md) | A budget of work for `remedy` and `size` |
+| [polls-in-remedy](polls-in-remedy.md) | Which of a search's trials a poll may stand in for |
 | [cost-of-the-play](cost-of-the-play.md) | What whole rehearsals take, against 2c2f673d |
 | [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
+| [trying-the-third-fixes](trying-the-third-fixes.md) | What broke in the third round of fixes, and what held |
+| [splitting-population](splitting-population.md) | How `population` and the run's record were split |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 
 ## Replaced designs

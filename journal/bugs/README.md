@@ -5,11 +5,19 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 
 | File | Bug |
 |---|---|
+| [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
+| [a-forwarder-outlasted-its-caches-recovery](a-forwarder-outlasted-its-caches-recovery.md) | A forwarder that had fallen back was sure to fail until its cache recovered |
+| [a-forwarder-that-fell-back-failed-anyway](a-forwarder-that-fell-back-failed-anyway.md) | A forwarder that had fallen back was said to fail whatever was dropped |
+| [a-large-set-was-no-break](a-large-set-was-no-break.md) | Two kinds of break could not put off a sighting |
 | [a-late-cue-cast-a-lost-troupe](a-late-cue-cast-a-lost-troupe.md) | A late copy of a cue could bring a lost troupe back, without the cues since |
+| [a-layout-forgot-the-one-before](a-layout-forgot-the-one-before.md) | The rules forgot the sites as they were before a change |
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
+| [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
+| [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
+| [a-trail-kept-its-crowds](a-trail-kept-its-crowds.md) | A trail kept the crowds of its old phase |
 | [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |
@@ -69,8 +77,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [checkpoint-hid-approvals](checkpoint-hid-approvals.md) | A checkpoint hid standing approvals |
 | [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
 | [checkpoint-turned-a-burst](checkpoint-turned-a-burst.md) | A checkpoint changed how many failed at a full site |
+| [churn-had-everybody-cast-again](churn-had-everybody-cast-again.md) | Churn had everybody cast again |
 | [clock-leap-failed-a-bind](clock-leap-failed-a-bind.md) | A leap of its clock failed a BIND for good |
 | [clock-wrong-for-part-of-a-cycle](clock-wrong-for-part-of-a-cycle.md) | A clock that is wrong for part of each signing cycle seemed to defeat the model |
+| [coast-to-the-start-passed-a-date](coast-to-the-start-passed-a-date.md) | Coasting to a mend at the plan's start passed over a date |
 | [coloured-line-lost-its-key](coloured-line-lost-its-key.md) | A line with a colour code lost its key in silence |
 | [command-began-a-second-history](command-began-a-second-history.md) | A command began a second history |
 | [commands-outlived-their-timeout](commands-outlived-their-timeout.md) | Two commands outlived their timeout |
@@ -159,6 +169,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-probe-renewed-a-set-before-the-start](failed-probe-renewed-a-set-before-the-start.md) | Bad signatures that span the plan's start failed no default resolver |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
+| [failed-start-flooded-too-little](failed-start-flooded-too-little.md) | The course of a failed start flooded too little |
 | [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never got a set that had expired in it |
 | [false-alarm-stopped-a-record-for-good](false-alarm-stopped-a-record-for-good.md) | A false alarm stopped a record for good |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
@@ -190,6 +201,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [given-fields-erased-a-signal](given-fields-erased-a-signal.md) | A field from `--owners` or `--set` erased what a signal showed |
 | [go-api-takes-too-many-users](go-api-takes-too-many-users.md) | The Go API took more users than can be judged |
 | [go-for-a-step-that-nobody-met](go-for-a-step-that-nobody-met.md) | A step that nobody had met was a `go` |
+| [go-rested-on-a-lucky-sighting](go-rested-on-a-lucky-sighting.md) | A `go` rested on the hour at which a new key was seen |
 | [go-rested-on-lucky-lotteries](go-rested-on-lucky-lotteries.md) | A go rested on 16 lucky lotteries |
 | [go-rested-on-one-lucky-lottery](go-rested-on-one-lucky-lottery.md) | A `go` with nearly all its margin rested on one lucky lottery |
 | [go-rested-on-the-hour-of-a-fetch](go-rested-on-the-hour-of-a-fetch.md) | A go rested on the hour of one fetch |
@@ -390,6 +402,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [plans-end-changed-a-tolerance-of-expiry](plans-end-changed-a-tolerance-of-expiry.md) | A later end of the plan changed whether a drifting clock tolerates an expired set |
 | [plans-end-reached-back-through-a-drift](plans-end-reached-back-through-a-drift.md) | The plan's end reached earlier phases through a drifting clock |
 | [play-all-estimated-the-load](play-all-estimated-the-load.md) | `--play-all` reported an estimate of the load |
+| [play-all-gave-the-load-without-drops](play-all-gave-the-load-without-drops.md) | `--play-all` gave the load of a root that drops nothing |
 | [play-looked-at-a-settled-page](play-looked-at-a-settled-page.md) | The play looked at a page that it had settled |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [play-stopped-while-a-worker-restarted](play-stopped-while-a-worker-restarted.md) | A play stopped while its large worker restarted |
@@ -436,6 +449,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [reason-without-a-seal](reason-without-a-seal.md) | A reason without `--seal` answered objections that came later |
 | [recovery-beside-a-working-cluster](recovery-beside-a-working-cluster.md) | `recover` began a second history beside a working cluster |
 | [recovery-had-no-warrant](recovery-had-no-warrant.md) | A recovery stranded members that still reached a replica |
+| [recovery-took-a-survivor-off-its-volume](recovery-took-a-survivor-off-its-volume.md) | A recovery took a survivor off its volume |
 | [refused-removal-was-saved](refused-removal-was-saved.md) | A refused removal was saved later |
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [registered-copy-put-helpers-key-in-image](registered-copy-put-helpers-key-in-image.md) | A registered copy put a helper's key into the image |
@@ -447,6 +461,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [remedy-command-dropped-facts](remedy-command-dropped-facts.md) | The command that remedy printed dropped the facts |
 | [remedy-json-hid-a-missed-deadline](remedy-json-hid-a-missed-deadline.md) | `remedy --json` did not say that a deadline had passed |
 | [remedy-never-ends-on-a-small-population](remedy-never-ends-on-a-small-population.md) | `remedy` gave nothing for a small population with overload |
+| [reminders-never-came-from-afar](reminders-never-came-from-afar.md) | The calls to removed founders never came from afar |
 | [removal-was-announced-too-soon](removal-was-announced-too-soon.md) | A removal was announced too soon |
 | [removed-node-kept-a-valid-key](removed-node-kept-a-valid-key.md) | A removed node could keep or get a valid key |
 | [rename-replaced-a-linked-journal](rename-replaced-a-linked-journal.md) | A rename replaced the link to a journal |
@@ -537,6 +552,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
 | [shown-step-crowded-out-a-broken-server](shown-step-crowded-out-a-broken-server.md) | Servers that showed the next step crowded out a broken one |
+| [sighting-before-a-break-passed-for-sure](sighting-before-a-break-passed-for-sure.md) | A sighting just before a break passed for a sure one |
 | [signal-in-the-hold-down-spoilt-a-go](signal-in-the-hold-down-spoilt-a-go.md) | A signal in the hold-down spoilt a `go` |
 | [signal-logs-were-misread](signal-logs-were-misread.md) | Logs of signals lost tags and sources without a word |
 | [signal-put-helpers-key-in-image](signal-put-helpers-key-in-image.md) | A signal put a helper's key into the image |
@@ -561,6 +577,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
 | [slow-disks-elect-no-leader](slow-disks-elect-no-leader.md) | No leader lasts while most disks are very slow |
+| [slow-disks-pre-vote-cost-elections](slow-disks-pre-vote-cost-elections.md) | A slow disk's pre-vote cost elections |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
 | [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
 | [small-faults-of-the-forms](small-faults-of-the-forms.md) | Small faults of the console's forms |
@@ -597,6 +614,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
+| [third-run-found-a-place](third-run-found-a-place.md) | A test's third run found a place of its own |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |
 | [throngs-fell-under-every-floor](throngs-fell-under-every-floor.md) | Resolvers in step were missed if they were split over routes, periods or cycles |
 | [timers-ignored-the-programs-clock](timers-ignored-the-programs-clock.md) | Timers ran by true time where programs keep dates |
@@ -670,4 +688,5 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [write-outlived-its-authority](write-outlived-its-authority.md) | A write outlived its authority |
 | [write-refused-with-a-colleagues](write-refused-with-a-colleagues.md) | A valid write is refused along with a colleague's |
 | [writes-outgrew-the-budget](writes-outgrew-the-budget.md) | A write over HTTP took a replica to four times its memory budget |
+| [written-inputs-changed-the-record](written-inputs-changed-the-record.md) | Amending with the written inputs changed the record |
 | [written-inventory-is-not-read-back](written-inventory-is-not-read-back.md) | Rollcall refused inventories that it wrote, or wrote formulas into them |

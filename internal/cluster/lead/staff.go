@@ -18,7 +18,7 @@ const (
 	// A run keeps one thread busy for each resolversPerThread, but no more than mostThreads on one worker.
 	resolversPerThread, mostThreads = 4000, 16
 	// A run whose overload is played takes about so many bytes, and so many more for each resolver.
-	bytesPerRun, bytesPerResolver = 64 << 20, 1200
+	bytesPerRun, bytesPerResolver = 64 << 20, 1000
 	// maxSpread bounds the background runs whose results one coordinator merges.
 	maxSpread = 32
 	// There are runs enough if fewer than one worker in spareOneIn would have none.

@@ -76,7 +76,7 @@ func TestRunsAreAdmittedByThreadsAndMemory(t *testing.T) {
 	for name, c := range map[string]struct{ workers, threads, gibibytes, runs, whole, spread int }{
 		"two for each worker":       {16, 8, 24, 100, 32, 0},
 		"memory for one each":       {200, 1, 3, 300, 200, 0},
-		"too large for one worker":  {16, 8, 1, 100, 0, 6},
+		"too large for one worker":  {16, 8, 1, 100, 0, 8},
 		"fewer runs than workers":   {16, 8, 24, 8, 0, 8},
 		"more than one can merge":   {200, 8, 24, 100, 0, maxSpread},
 		"too large for the cluster": {2, 8, 1, 100, 0, minBackground},
