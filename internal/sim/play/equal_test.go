@@ -71,6 +71,9 @@ func company(config troupe.Config, random *rand.Rand) play.Cast {
 			troupes[random.IntN(len(troupes))] = nil
 			return nil, play.ErrRecast
 		}
+		if random.IntN(rounds/4+8) == 0 { // Otherwise a lone troupe would never begin afresh as a survivor.
+			return nil, play.ErrRecast
+		}
 		return answers, nil
 	}
 }

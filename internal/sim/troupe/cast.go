@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -162,10 +163,10 @@ func (t *Troupe) callCache(met population.Met, byDepth *[][]role) error {
 const neighbours = 16
 
 // PartsFor returns how many parts so many threads play, with ample room. Of many threads some are always late or slow,
-// and the others can then take their second part.
+// and the others can then take their second part. Any core may take one, so threads that leave some free get one.
 func PartsFor(threads, actors int) int {
 	const many, fewestInPart = 16, 1 << 13
-	if threads < many || actors < 2*threads*fewestInPart {
+	if threads < max(many, runtime.GOMAXPROCS(0)) || actors < 2*threads*fewestInPart {
 		return threads
 	}
 	return 2 * threads

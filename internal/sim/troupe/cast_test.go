@@ -1,6 +1,16 @@
 package troupe
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+)
+
+func TestNoMoreCoresPlayThanThereAreThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	if some, all := PartsFor(16, 1<<21), PartsFor(32, 1<<21); some != 16 || all != 64 {
+		t.Errorf("on 32 cores, 16 threads have %d parts, and 32 have %d", some, all)
+	}
+}
 
 func TestEachPartGetsEachKindOfAPortion(t *testing.T) {
 	const parts, portions = 8, 800
