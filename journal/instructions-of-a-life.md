@@ -35,7 +35,7 @@ account for plain resolvers. By the table that saves a quarter, since drawing, l
 
 | Change | Commit | Gain by itself |
 |---|---|---|
-| A census's long series are sorted into epochs once, and more threads share its largest cells | b28156a0 | The tally of `halvard`'s closer look: 0.51 to 0.34 core-seconds. Other tallies: 0.9 to 1.1 of what they were. |
+| A census's long series are sorted into epochs once | b28156a0 | The tally of `halvard`'s closer look: 0.51 to 0.34 core-seconds. Other tallies: 0.9 to 1.2 of what they were. These had 12 threads for a cell. |
 | Caches in an array, kinds without a map, the last errand remembered, no names in a round for decisions | 2a0168d1 | 1,500 instructions |
 | Edges are searched by their ends alone, and the next drop anywhere is remembered | 98b916e2 | 750 instructions |
 | A wait keeps its regime and its key | 350d8a4c | `recurring`'s verdicts: 0.97 |
@@ -60,6 +60,7 @@ Ratios are of a round of `halvard`'s verdicts, unless another is named.
 | Risks from the passages of others, or a record's bytes from the last one | No fewer instructions | Comparing two structs costs what it saves. |
 | A new compiler's profile | 1.01 | Without any it is 1.04 to 1.07. |
 | The tally: a loop without branches, or tiles of half the size | 1.0, and up to 1.4 | It waits for the tile's cells, or passes over each series more often. |
+| The tally: 12 threads for a cell, not 4 (b28156a0) | Not timed on idle cores | It takes more memory, so it was taken out again. |
 
 ## What is left
 

@@ -109,7 +109,7 @@ func (c *cell) join(other *cell) {
 
 // addUp fills and gauges the cells of a column, given its part of each sheet.
 func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
-	const bytesForAThread, mostThreads = 1 << 18, 8
+	const bytesForAThread, mostThreads = 1 << 19, 4
 	site, bytes := column%len(t.grains), 0
 	for _, data := range parts {
 		bytes += len(data)
@@ -188,7 +188,7 @@ func (c *cell) read(ctx context.Context, w *workspace) error {
 	slices.SortFunc(c.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	c.slots = make([][keyset.Transports]load.Rate, c.slotOf(c.view.To-1)+1)
 	// The gauge needs the tiles in order, but most of the work is counting them. So a few threads take turns.
-	const worthAThread, mostThreads = 1 << 19, 12
+	const worthAThread, mostThreads = 1 << 19, 4
 	turns := make([]chan struct{}, min(1+int(c.agenda.Work()/worthAThread), mostThreads, runtime.GOMAXPROCS(0)))
 	for i := range turns {
 		turns[i] = make(chan struct{}, 1)
