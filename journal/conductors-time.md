@@ -27,7 +27,7 @@ These are spans in milliseconds. Each run gave the same shares and events.
 
 The cast's code did not change, so its row shows the noise: about a quarter.
 
-Points are what costs. Two sites are saturated for 86 days, so every try there is told: 45 million, in 15,000 pages. A troupe has 150 to 230 of a page's 1,024 seconds, so adding up within it saves little. A daily storm then lets the frontier move only one to three days at a time, however wide the window. The floor for this design is about 70 exchanges and 50 million points: 1.4 s.
+Points are what costs. Two sites are saturated for 88 days, so every try there is told: 45 million, in 15,000 pages. A troupe has 150 to 230 of a page's 1,024 seconds, so adding up within it saves little. A daily storm then lets the frontier move only one to three days at a time, however wide the window. The floor for this design is about 70 exchanges and 50 million points: 1.4 s.
 
 ## What each change gained
 

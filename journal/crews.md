@@ -47,6 +47,32 @@ Three passes at 3713eafc on a quiet machine, each cluster on ten processors, as 
 
 Churn was that bad for two reasons that were found afterwards. A worker that was catching up was taken for slow and shed in its turn, which doubled most recoveries. And a catching up that outlasts the gap between losses hardly ends. With the first mended, and the troupes quicker, four single passes on a busy machine gave 1.9, 2.3, 2.6 and 1.7. Each loss still costs 0.6 to 1.3 s, half of it because all troupes tell their load afresh. Keeping what each has told, to take a lost one's out alone, would save that.
 
+### Timed again
+
+With [a quicker conductor](conductors-time.md) and [a mend for churn](bugs/churn-had-everybody-cast-again.md), in turns with 2c2f673d on a quiet machine. Three clusters ran at once, on ten processors each.
+
+| | 2c2f673d | c5f99fdc | c2ec18d8, with the mend | Target |
+|---|--:|--:|--:|--:|
+| Calm, 2 million, seconds | 17.7 to 22.5 | | 16.9 to 18.5 | No slower |
+| A worker is replaced every 2 s, 2 million | | 1.5, 2.7, unfinished at about 3 | 1.3, 1.4, 1.9, 2.0, 2.1, 2.2 | 2.5 |
+| Every node restarts, 2 million | | | 1.4, 1.4, 1.4 | 1.3 |
+| The same, 1 million | | 1.5, 1.5 | | 1.3 |
+| One worker 10 times slower, 1 million | | 1.1, 1.1 | | 1.5 |
+| The leader is killed; a worker is | | 1.1, 1.1; 1.1, 1.2 | | |
+
+The restart is at its floor. Only troupes that catch up while the replicas listen could beat that, but no coordinator takes a worker's link before it has reached the journal.
+
+A lost troupe costs 0.5 to 0.8 s. The others' telling their load afresh is only about a quarter of that, so it stayed. What makes churn uneven is how often it strikes the conductor, at 2 to 3 s each. With a loss every 1.2 s on a crowded machine, one run took 35 s before the mend, and three were given up at about 60 s, two of them after it.
+
+The spare crew's waits were compared too, at a quarter of the size. They differ by less than two passes of one do, so the design with less code stays.
+
+| Seconds | Calm | One worker 10 times slower | One freezes for 1.5 s in every 3 | Churn |
+|---|--:|--:|--:|--:|
+| A spare crew, 0ba0077c | 8.9 to 12.8 | 11.0, 12.6, 10.5 | 10.6, 11.6, 10.0 | 12.9, 11.2, 10.4 |
+| Moving troupes, 3713eafc | 9.3 to 10.2 | 11.9, 11.3, 10.8 | 11.5, 9.8, 10.2 | 11.9, 10.7, 10.6 |
+
+On noisy machines a calm play shed up to six workers, each for one stall, and a move took 0.15 to 1.9 s. A move is now taken to cost 0.2 s at least, and no less than the last one did. That was tested only on a test's clock.
+
 ## What else was tried
 
 | Change | Its own effect |

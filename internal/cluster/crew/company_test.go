@@ -287,6 +287,26 @@ func TestChurnHasNoOtherTroupeCastAgain(t *testing.T) {
 	}
 }
 
+func TestAfterADearMoveAShorterStallMovesNobody(t *testing.T) {
+	inTheatre(t, 8, func(t *testing.T, th *theatre) {
+		th.mustPerform(func(frontier int64) {
+			clear(th.slowness)
+			switch frontier {
+			case 10:
+				th.mishap["3"] = gone
+				for worker := range 8 {
+					th.slowness[fmt.Sprint(worker)] = 10
+				}
+			case 30:
+				th.slowness["5"] = 20
+			}
+		})
+		if th.castings != 8+4 {
+			t.Errorf("%d troupes were cast", th.castings)
+		}
+	})
+}
+
 func TestJitterMovesNoTroupe(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	inTheatre(t, 12, func(t *testing.T, th *theatre) {

@@ -29,6 +29,8 @@ type timing struct {
 	quickest time.Duration
 	// catchUp is the pace of a new troupe.
 	catchUp float64
+	// mended is how long the exchange took in which some troupes last moved.
+	mended time.Duration
 	// dealt is when all positions last were.
 	dealt time.Time
 	// best is as in loads, when the crew had had bestAt changes.
@@ -48,9 +50,10 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func (t *timing) roundTrip() time.Duration { return cmp.Or(t.quickest, 50*time.Millisecond) }
 
 // cost returns that of giving some workers a further load, while each begins afresh with its usual one.
+// It is no less than what the last move really took, so that moves which go badly become rarer.
 func (t *timing) cost(further, usual float64) time.Duration {
 	const least = 200 * time.Millisecond // The conductor must add all up again.
-	return least + seconds(t.catchUp*(further+afreshPart*usual))
+	return max(least+seconds(t.catchUp*(further+afreshPart*usual)), t.mended)
 }
 
 // A heat times the workers that have to answer a cue.
@@ -168,6 +171,9 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	}
 	if x.casting && !x.mending && x.pace() > 0 {
 		c.catchUp = c.paceSinceDealt(x)
+	}
+	if x.mending {
+		c.mended = took
 	}
 	if x.cue.Afresh {
 		return
