@@ -79,9 +79,7 @@ func (c *confirmation) judgeFurther(ctx context.Context, p *Play) (*further, err
 	f.judged = c.Job.reports(task, result)
 	g := c.Job.newGamble(f.Played, 0, f.judged, result.tallies)
 	g.Pooled = true
-	c.mu.Lock()
-	swings := slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) })
-	c.mu.Unlock()
+	swings := c.anyNeedsSwings(f)
 	return f, parallel.Limited(ctx, 2, min(2, c.abreast(true)), func(ctx context.Context, i int) (err error) {
 		if i == 0 {
 			f.luck, err = c.wager(ctx, task, g, c.stakes[:min(len(c.stakes), mostPooled)])
@@ -90,6 +88,12 @@ func (c *confirmation) judgeFurther(ctx context.Context, p *Play) (*further, err
 		}
 		return err
 	})
+}
+
+func (c *confirmation) anyNeedsSwings(f *further) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) })
 }
 
 // poolLuck takes a go back if one of the very largest breaks a limit more than once in a hundred, over all the
