@@ -31,6 +31,6 @@ Of 216 random resolvers that validated on their own draw, and failed on at least
 
 **Cost.** Each run with a phase that is a `go` has the pass that finds the largest resolvers. No record changes.
 
-**Not covered.** Small clients that all go off on one date, behind a cache whose hour decides whether they have the key by then.
+**Since.** [More lives are replayed](a-quiet-life-was-a-short-list.md), and so are [some real clients](small-clients-shared-their-caches-luck.md).
 
 **Test.** `TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen`.

@@ -24,6 +24,8 @@ type gambler struct {
 	replays int64
 	// byPupils is set while a cache is judged by what clients learn from it, and not by its own failures.
 	byPupils bool
+	// witnesses are played in their place, unless there are none.
+	witnesses []witness
 }
 
 // A score is how its other draws have gone in a phase.
@@ -52,7 +54,12 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 		}
 	}
 	if !g.Pooled {
-		return one.brokenEitherWay(ctx, open)
+		broken, err := one.brokenEitherWay(ctx, open)
+		if err != nil {
+			return nil, err
+		}
+		more, err := one.brokenByWitnesses(ctx, g.atStake(one.Users))
+		return append(broken, more...), err
 	}
 	one.replays = otherLots
 	for k := range open {
@@ -178,6 +185,9 @@ func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, o
 }
 
 func (g *gambler) ownFortune(s *shardRecords, ttl int64) (fortune, error) {
+	if g.witnesses != nil { // Each is held against its own.
+		return fortune{}, nil
+	}
 	if g.byPupils {
 		return g.pupilsFortune(s, 0, true)
 	}
@@ -187,6 +197,9 @@ func (g *gambler) ownFortune(s *shardRecords, ttl int64) (fortune, error) {
 
 func (g *gambler) otherFortune(s *shardRecords, t retry, ttl int64) (fortune, error) {
 	s.player.Scene = g.retimed(t)
+	if g.witnesses != nil {
+		return g.witnessesFortune(s)
+	}
 	if g.byPupils {
 		return g.pupilsFortune(s, t.number, false)
 	}

@@ -126,6 +126,8 @@ func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 			static + "}, {name: box, count: 1, software: bind, state: lost, restarts: [{at: 60d20h}], upstream: isp}"},
 		"a first start behind a cache": {"", "60d",
 			static + "}, {name: box, count: 1, software: bind, born: 60d20h, upstream: isp}"},
+		"many behind a cache, with one install": {"", "60d", static + "}, {name: old, count: 900, upstream: isp}, " +
+			"{name: box, count: 200, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}"},
 		"behind a cache, before a fault": {fault, "39d", static + "}, {name: box, count: 1, upstream: isp}"},
 		"many behind a cache that goes off": {"", "60d",
 			static + ", " + away + "}, {name: box, count: 400, upstream: isp}"},
