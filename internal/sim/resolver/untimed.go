@@ -399,13 +399,9 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 			if !h.bearsOn(f) || f.cache && !way.checked {
 				continue
 			}
-			tight := h.leeway != 0
-			if tight { // A large set may get through after all, so it must hide no other break.
-				var room [8]keyset.Span
-				breaks := w.appendBreaks(room[:0], h, from[0], plain, way)
-				tight = !w.mayBeBroken(h, f, untimed.From, breaks) &&
-					!(way.fragile && w.mayBeBroken(h, f, untimed.From, w.withLargeSets(breaks, h, way)))
-			}
+			var room [8]keyset.Span
+			tight := h.leeway != 0 &&
+				w.isUnbroken(h, f, untimed.From, w.appendBreaks(room[:0], h, from[0], plain, way), way)
 			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before, tight}
 			if h.setsBack != 0 { // Without the signer it can verify no set, so the hold-down never ends.
 				doubt.Span = keyset.Span{From: h.takeover, To: keyset.Never}

@@ -54,6 +54,14 @@ func (w *World) withLargeSets(breaks []keyset.Span, h *hazard, way way) []keyset
 	return keyset.Merge(breaks)
 }
 
+// isUnbroken asks with the large sets and without. One may get through after all, so it must hide no other break.
+func (w *World) isUnbroken(h *hazard, f fetcher, open int64, breaks []keyset.Span, way way) bool {
+	if w.mayBeBroken(h, f, open, breaks) {
+		return false
+	}
+	return !way.fragile || !w.mayBeBroken(h, f, open, w.withLargeSets(breaks, h, way))
+}
+
 // mayBeBroken reports whether a break may come before either sighting, and put the second off until the takeover is
 // within the leeway. The fetcher's hour is open from a given second on.
 func (w *World) mayBeBroken(h *hazard, f fetcher, open int64, breaks []keyset.Span) (broken bool) {
