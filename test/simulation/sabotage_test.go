@@ -343,6 +343,41 @@ var bugs = []bug{
 		caughtAs: "applied twice",
 	},
 	{
+		name: "send a new leader a proposal that it holds", file: "journal/replica/requests.go",
+		from: "logged.serial == p.serial", to: "false",
+		caughtAs: "applied twice",
+	},
+	{
+		name: "send a new leader a proposal before its log is known", file: "journal/replica/requests.go",
+		from: "lastTerm != term ||", to: "lastTerm > term ||",
+		caughtAs: "applied twice",
+	},
+	{
+		name: "commit a change while a checkpoint is encoded", file: "journal/replica/startup.go",
+		from: " || change > c.applied && c.saving.encoding", to: "",
+		script: "WhileItsLeaderEncodes", caughtAs: "C has the voters AB",
+	},
+	{
+		name: "apply entries while a checkpoint is encoded", file: "journal/replica/core.go",
+		from: "if c.saving.encoding {", to: "if false {",
+		script: "DuringACheckpointOutlast", caughtAs: "A holds",
+	},
+	{
+		name: "keep the entries that wait across Raft's restart", file: "journal/replica/core.go",
+		from: "s.restarting, s.unapplied = s.pending(), nil", to: "s.restarting = s.pending()",
+		script: "StepsDownDuringACheckpoint", caughtAs: "A has applied",
+	},
+	{
+		name: "forget a peer without a stand-in", file: "journal/replica/startup.go",
+		from: "change(join, standIn)", to: "",
+		script: "NoQuorumShrinks", caughtAs: "only A and C",
+	},
+	{
+		name: "keep leading when an earlier boot comes back", file: "journal/replica/startup.go",
+		from: "!slices.Contains(p.outlasted, p.boot) && ", to: "",
+		caughtAs: "applied twice",
+	},
+	{
 		name: "keep a leader that saves nothing", file: "journal/replica/headway.go",
 		from: "if h.stalled &&", to: "if false &&",
 		schedules: "TestSieges", caughtAs: "caught up and in touch",

@@ -171,3 +171,16 @@ func TestALeaderDoesNotOutlastMostOfItsVoters(t *testing.T) {
 		t.Errorf("violation: A goes on without a word of the step: %+v", s.actors["A"].Status())
 	}
 }
+
+// Without B, two of the other three would be a majority.
+func TestNoQuorumShrinksWhileALeaderForgetsAPeer(t *testing.T) {
+	s := grownTo(t, "ABCD")
+	step := s.propose("A", "step", "AC")
+	s.restart("B")
+	s.pass(1, "B", "AB")
+	if step.ok {
+		t.Error("violation: the step counts as saved, though only A and C hold it")
+	}
+	s.run("ABCD")
+	s.heal("step")
+}
