@@ -19,7 +19,7 @@ These are seconds of whole plays at fd8d846a, on 32 idle cores, from a clock aro
 | The leader | 0.5 | 0.6 | 0.7 | 1.9 | 15.5 | 7.3 | 1.1 |
 | **Wait** | 2.8 | 6.1 | 9.7 | 10.2 | 62.1 | 27.8 | 9.1 |
 
-So a third to three fifths of a wait was no work at all. Turns are three fifths to three quarters of the work. Within them no function has over a tenth: the rules are half, and the rest is filing, in memory that has gone cold since the last round.
+So a third to seven tenths of a wait was no work at all. Turns are three fifths to three quarters of the work. Within them no function has over a tenth: the rules are half, and the rest is filing, in memory that has gone cold since the last round.
 
 ## What each change gained
 
@@ -36,16 +36,16 @@ These are single runs of the play's wait in seconds, one after another on one ma
 
 Core-seconds did not fall. They are within a tenth of what they were, but a quarter higher for `random-9002`, whose threads spin.
 
-- **Pieces** (43c03fc6). Lines, tickets and points are kept in pieces of one size, which all parts share, in place of lists that double. That takes a quarter to two fifths off the peak memory, and about nothing off the time: what copying cost is lost again, since the processor reads ahead only within a piece.
+- **Pieces** (43c03fc6). Lines, tickets and points are kept in pieces of one size, which all parts share, in place of lists that double. That takes an eighth to two fifths off the peak memory, and about nothing off the time: what copying cost is lost again, since the processor reads ahead only within a piece.
 - **A team** (1638ed2d, d7795d28). Go wakes its threads one after another. With helpers that stay awake for 0, 2 and 20 ms, `random-9002` took 6.2, 4.4 and 4.1 s. `starved-spill` took 9.3, 10.0 and 9.3, for up to half as much more processor time. So they stay for 2 ms, and only while loops are that brief.
-- **A head start** (`troupe/ahead.go`). A part that has answered makes its logs longer until the next cue comes. That takes two fifths to three fifths of the turns off the rounds. It adds about an eighth to the work, in logs that a flip then voids. Only a troupe in the conductor's process has one: on other workers, the threads would have to leave off for the encoding and the network.
-- **Two parts for each thread,** from 16 threads on. The pace then also takes a round for twice as dear, and the two were not timed apart. Three parts gained no more. They take up to a fifth more memory, so a tight troupe has one.
+- **A head start** (23042a61). A part that has answered makes its logs longer until the next cue comes. That takes two fifths to three fifths of the turns off the rounds. It adds about an eighth to the work, in logs that a flip then voids. Only a troupe in the conductor's process has one: on other workers, the threads would have to leave off for the encoding and the network.
+- **Two parts for each thread** (751ad304), from 16 threads on. The pace then also takes a round for twice as dear, and the two were not timed apart. In another set of runs, three parts gained no more. Two take up to a fifth more memory, which leaves `starved-spill` with a quarter more than it began with. So a tight troupe has one.
 
 These were timed on a busy machine, side by side, in core-seconds.
 
 | Change | Input | Before | After | Kept |
 |---|---|--:|--:|---|
-| A page's tickets are bounded by each round's peak, without cells | `halvard`, sweeping and telling bounds | 3.7 | 2.4 | Yes |
+| A page's tickets are bounded by each round's peak, without cells (02a5e4d1) | `halvard`, sweeping and telling bounds | 3.7 | 2.4 | Yes |
 | A waiting fetch's rate is worked out once in a turn (fe9e627d) | `recurring`, runners to day 115 | 20.9 | 20.1 | Yes |
 | Tickets are sorted into slots 2,000 at a time | `nightly-storm`, issuing to day 290 | 7.2 | 7.5 | No |
 | A runner takes over as soon as the whole resolver has been brought | `starved-spill`, to day 330 | 54 | 59 | No |
