@@ -49,6 +49,13 @@ func workOf(r report.Report) (work int64) {
 	return pass + work
 }
 
+// isDearToPlay reports whether a go's other seeds may go unplayed. In a large population, its lotteries are dear
+// however few events they have.
+func (s *search) isDearToPlay(r report.Report) bool {
+	const forLotteries = 5
+	return effortOf(r) > s.dearPlay || workOf(r)-eventsPerResolver*r.Resolvers > forLotteries*s.dearPlay
+}
+
 // setBudget goes by the run as it is.
 func (s *search) setBudget() {
 	pass := eventsPerResolver * s.run.Resolvers

@@ -94,6 +94,15 @@ func (s *search) poll(
 	return r, err
 }
 
+// missesNarrowly reports whether the finer poll rules out dates that the first has let pass.
+func (s *search) missesNarrowly(ctx context.Context, c change, through int) (bool, error) {
+	if s.seedGrain == 0 || s.seedGrain == s.dateGrain {
+		return false, nil
+	}
+	t, err := s.guess(ctx, c)
+	return t != nil && err == nil && slices.ContainsFunc(t.own.Phases[:through+1], s.seedGrain.rulesOut), err
+}
+
 // pollsHopes reports whether polls may stand in for trials. Whatever comes of those is rehearsed in the end.
 func (s *search) pollsHopes() bool { return s.hopeful && s.seedGrain > 0 }
 

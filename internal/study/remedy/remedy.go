@@ -192,7 +192,7 @@ func (s *search) describeClosest(ctx context.Context, t *trial) (*Option, error)
 		return o, err
 	}
 	o.Decision = report.Undecided
-	if effortOf(t.own) > s.dearPlay {
+	if s.isDearToPlay(t.own) {
 		o.Reason = "It is a go with the run's seed, but was not shown to hold with others."
 		return o, nil
 	}

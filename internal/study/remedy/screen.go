@@ -31,6 +31,9 @@ func (s *search) tryDates(ctx context.Context, from *trial, p *plan.Plan, throug
 				return nil, err
 			}
 		}
+		if missed, err := s.missesNarrowly(ctx, c, through); missed || err != nil {
+			return nil, err
+		}
 	}
 	return s.try(ctx, c)
 }

@@ -83,3 +83,13 @@ func TestAnOptionThatPollsHaveFoundIsRehearsed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLotteriesOfALargePopulationAreDearWithoutManyEvents(t *testing.T) {
+	s := &search{dearPlay: 20_000_000}
+	for resolvers, want := range map[int64]bool{50_000: false, 2_000_000: true} {
+		played := report.Phase{Played: &report.Played{Events: 1_000_000, Lotteries: 4}}
+		if s.isDearToPlay(report.Report{Resolvers: resolvers, Phases: []report.Phase{played}}) != want {
+			t.Errorf("four lotteries of %d resolvers are dear: %t", resolvers, !want)
+		}
+	}
+}

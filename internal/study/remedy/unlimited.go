@@ -77,7 +77,7 @@ func (s *search) overloadIsAside(l lever) bool {
 // luckOf returns how a go fares with other seeds. If those are too dear to play, and overload is aside, their margins
 // without any must cover what it takes on the run's own. That sets roomy.
 func (s *search) luckOf(ctx context.Context, l lever, t *trial) (luck, error) {
-	if !s.overloadIsAside(l) || s.hopeful || effortOf(t.own) <= s.dearPlay {
+	if !s.overloadIsAside(l) || s.hopeful || !s.isDearToPlay(t.own) {
 		return s.trySeeds(ctx, t, false)
 	}
 	hope, err := s.rehearse(ctx, sweep.Unlimited(t.plan), t.manifest, t.own.Seed)
