@@ -42,7 +42,7 @@ No reader is a problem. `observe` and the Signals page replay everybody once, an
 
 | What | Cause | Change | Before | After |
 |---|---|---|--:|--:|
-| `sensitivity` with overload | Each varied population held all the lotteries of its `go` phases, although another phase had decided the run. It showed nothing at a timeout. | `decide_once`, and a result when it is stopped (bca46f2f) | SENS0 | SENS1 |
+| `sensitivity` with overload | Each varied population held all the lotteries of its `go` phases, although another phase had decided the run. It showed nothing at a timeout. | `decide_once`, and a result when it is stopped (bca46f2f) | Not run to its end | 248 for the second column, or 8 of its rehearsals |
 | `remedy` of a large population | Passes that only guided it | [Polls](polls-in-remedy.md) | 669 | About 320 |
 | Six days of a record's commands without a cluster, from day 210 | Each replayed up to 256 entries, and each entry passed over the whole record four times | A checkpoint every 32 entries, and two passes (d24d09e0) | 51 | 20 |
 

@@ -29,6 +29,15 @@ The last waits include a guess that was taken out again, and the others' gains o
 
 **It computes less.** `seeds_with_room` now mostly rests on polls, where it rested on passes without overload. Every `go`, and `other_seeds`, is still rehearsed. And the answer is another: 2,210 owners with a margin of 429,000, where it was 1,953 with 409,000. The margin that other seeds need is estimated from four of them, so a poll's error of 15,000 users moves it, and the last owners are small.
 
+## Another seed
+
+All of that was measured on seed 1. On 32 workers of eight cores and seed 8, the search had no option after 60 s. Two things were different.
+
+- Its `go` had under 20 million events, so the ten other seeds counted as cheap, and were played at four lotteries each. The lotteries' passes now count too. More large searches therefore end with `seeds_with_room` in place of `other_seeds`.
+- Its first trouble was a narrow miss, which the coarse poll could not rule out, so 18 dates were rehearsed. Such dates now get the fine poll too.
+
+The wait on a cluster has not been measured since. Polls and the reading of records run on the operator's machine, and left the workers idle for 6 s.
+
 ## What was tried and left
 
 | Idea | Result |

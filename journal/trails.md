@@ -44,4 +44,6 @@ A stretch with drops is taken whole or not at all, since the gauges are known on
 
 ## Checks
 
-`TestReuseAndSideBySidePlaysChangeNoByte` now also moves single steps both ways, and inserts checkpoints. Its first 500 cases showed [a bug](bugs/a-trail-kept-its-crowds.md) that the usual twelve had missed.
+`TestReuseAndSideBySidePlaysChangeNoByte` now also moves single steps both ways, and inserts checkpoints. Its first 500 cases showed [a bug](bugs/a-trail-kept-its-crowds.md) that the usual twelve had missed. After the fix, 998 of 1,000 others agreed. The last two met a deadlock of guessed lotteries, which had been fixed meanwhile (c5f99fdc), and then agreed too. So did 270 more on a later build.
+
+On 32 idle threads, moving `destroy` cost 0.27 to 0.30 of the first rehearsal's work in nine runs, by `branch`, `amend` and a sweep, and took 4 s where that took 13. **The target of 0.25 is missed.** Moving `remove` ten days later cost 1.05, since the longer phase then needed two more lotteries. Without overload a move costs a pass and a census, or about 0.7.
