@@ -42,9 +42,11 @@ No reader is a problem. `observe` and the Signals page replay everybody once, an
 
 | What | Cause | Change | Before | After |
 |---|---|---|--:|--:|
-| `sensitivity` with overload | Each varied population held all the lotteries of its `go` phases, although another phase had decided the run. It showed nothing at a timeout. | `decide_once`, and a result when it is stopped (bca46f2f) | Not run to its end | 248 for the second column, or 8 of its rehearsals |
+| `sensitivity` with overload | Each varied population held all the lotteries of its `go` phases, although another phase had decided the run. It showed nothing at a timeout. | `decide_once`, and a result when it is stopped (bca46f2f) | 20 of its rehearsals begun after 308 | Over 170 done in 291 |
 | `remedy` of a large population | Passes that only guided it | [Polls](polls-in-remedy.md) | 669 | About 320 |
 | Six days of a record's commands without a cluster, from day 210 | Each replayed up to 256 entries, and each entry passed over the whole record four times | A checkpoint every 32 entries, and two passes (d24d09e0) | 51 | 20 |
+
+The first row is the second column's workload, on eight threads of a quiet machine.
 
 The pass also showed that an update of one row had come to cost 15 where it had cost 4. [That is mended too](gate-review-on-the-workers.md#the-largest-stakes).
 

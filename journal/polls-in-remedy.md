@@ -25,7 +25,7 @@ A *poll* simulates every resolver with at least a *grain* of users, and each sma
 | Other seeds are polled while overload is aside. In the end a seed counts as having room only by four standard deviations, or else is rehearsed. | abfd0989 | 393 | 29.7, 31.2, 31.7 |
 | So are the run without overload, each choice of owners, and a round of mending that may be futile. The play begins at once. | c9fe5a59 | About 320 | 26.5, 26.7, and 32.4 on such a host |
 
-The last waits include a guess that was taken out again, and the others' gains of that hour. **The target is missed.** Of the 26.5 s, the played `go` takes 18, and the 600 core-seconds alone would take 19.
+The last waits include a guess that was taken out again, and the others' gains of that hour. **On this seed the target is missed.** Of the 26.5 s, the played `go` takes 18, and the 600 core-seconds alone would take 19.
 
 **It computes less.** `seeds_with_room` now mostly rests on polls, where it rested on passes without overload. Every `go`, and `other_seeds`, is still rehearsed. And the answer is another: 2,210 owners with a margin of 429,000, where it was 1,953 with 409,000. The margin that other seeds need is estimated from four of them, so a poll's error of 15,000 users moves it, and the last owners are small.
 
@@ -35,6 +35,10 @@ All of that was measured on seed 1. On 32 workers of eight cores and seed 8, the
 
 - Its `go` had under 20 million events, so the ten other seeds counted as cheap, and were played at four lotteries each. The lotteries' passes now count too. More large searches therefore end with `seeds_with_room` in place of `other_seeds`.
 - Its first trouble was a narrow miss, which the coarse poll could not rule out, so 18 dates were rehearsed. Such dates now get the fine poll too.
+
+Seed 8 then took 19.4 s on the 32 threads, and seed 3 took 16.0, in one run each. Their `go` has two lotteries, where that of seed 1 has four.
+
+On `random-8107`, `-8108` and `-8109` at 250,000 resolvers, no search had an option after 45 s on eight threads, before these changes or after. The first two showed the same best try both times.
 
 The wait on a cluster has not been measured since. Polls and the reading of records run on the operator's machine, and left the workers idle for 6 s.
 
