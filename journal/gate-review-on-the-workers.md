@@ -71,3 +71,12 @@ None of that depends on the changed row. What must be done is to open the chunks
 Once every `go` had its luck checked, each update also counted whose luck matters, and that read all rows. One row cost 15 to 16 on day 62, and a day's update 34. The count is now revised too (3d965898), which gave 5.0 and 27 with the profiler on. Each of its 32 parts lists its 257 largest, so some thousands are known in order, and changed rows are taken out and put in. Everybody is counted again if too few are left, or if a cache may have lost its last client.
 
 The rest of that one row is flat: 1.3 for the pass over the sheets, 0.6 for the collector, 0.5 for the command, 0.3 to draw the largest, and 0.3 to add up the census. Of the update, the two scans of the delta take 4.8 and the replays 5.8.
+
+| `at-the-gate`, 60 days | Day 2: log, update, one row | Day 60 | The last day against the second |
+|---|--:|--:|--:|
+| Before every `go` had its luck checked, with a load of 60 to 130 | 5, 20, 3 | 9, 23, 4 | 1.3 |
+| With that and the revised stakes, with a load of 100 to 430 | 5, 17, 4 | 8, 28, 4 | 1.6 |
+
+The second run misses the target of 1.5. Its second day met the lower load, and it has not been repeated on a quiet machine.
+
+`TestEveryReportAndObjectionIsThatOfAFreshRun` passed 740 further stories with trails, and 385 more with the revised stakes too.
