@@ -344,7 +344,7 @@ var bugs = []bug{
 	},
 	{
 		name: "send a new leader a proposal that it holds", file: "journal/replica/requests.go",
-		from: "logged.serial == p.serial", to: "false",
+		from: "!logged[p.serial]", to: "true",
 		caughtAs: "applied twice",
 	},
 	{

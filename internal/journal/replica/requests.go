@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -141,8 +140,9 @@ func (c *Core) submitRequests() {
 		return
 	}
 	now, resend := lastSent{term: state.GetTerm(), tick: c.ticks}, resendTicks+2*c.tripTicks()
+	lacks := c.leaderLacks(now.term)
 	for _, p := range c.requests.proposals {
-		lost := p.sent.term < c.appliedTerm || p.sent.term == 0 || c.leaderLacks(p, now.term)
+		lost := p.sent.term < c.appliedTerm || p.sent.term == 0 || lacks(p)
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resend
 		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
@@ -163,18 +163,32 @@ func (c *Core) submitRequests() {
 	}
 }
 
-// leaderLacks reports whether the log has reached the present term without an earlier attempt of a proposal.
-// A new attempt can then be committed only with that very log.
-func (c *Core) leaderLacks(p *proposal, term uint64) bool {
-	last := c.store.lastIndex()
-	if lastTerm, _ := c.store.Term(last); p.sent.term >= term || lastTerm != term || p.kind == changeEntry {
-		return false
+// leaderLacks returns a test of whether the log has reached the present term without an earlier attempt of a proposal.
+// A new attempt can then be committed only with that very log. It reads the log at most once.
+func (c *Core) leaderLacks(term uint64) func(*proposal) bool {
+	var logged map[uint64]bool
+	return func(p *proposal) bool {
+		last := c.store.lastIndex()
+		if lastTerm, _ := c.store.Term(last); p.sent.term >= term || lastTerm != term || p.kind == changeEntry {
+			return false
+		}
+		if logged == nil {
+			logged = c.ownUnapplied()
+		}
+		return !logged[p.serial]
 	}
-	unapplied, _ := c.store.Entries(c.applied+1, last+1, math.MaxUint64) // None of these has been compacted.
-	return !slices.ContainsFunc(unapplied, func(e *raftpb.Entry) bool {
-		logged, _ := decodeEntry(e.GetData())
-		return logged.boot == c.boot && logged.serial == p.serial
-	})
+}
+
+// ownUnapplied returns the serials of this boot's entries that are in the log, and not applied yet.
+func (c *Core) ownUnapplied() map[uint64]bool {
+	serials := map[uint64]bool{}
+	unapplied, _ := c.store.Entries(c.applied+1, c.store.lastIndex()+1, math.MaxUint64) // None has been compacted.
+	for _, e := range unapplied {
+		if logged, _ := decodeEntry(e.GetData()); logged.boot == c.boot {
+			serials[logged.serial] = true
+		}
+	}
+	return serials
 }
 
 func (c *Core) submit(leader uint64, p *proposal) {
