@@ -1,10 +1,12 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -160,4 +162,26 @@ func TestNoGoRestsOnTheHourAtWhichAFailureBegins(t *testing.T) {
 	if seen[report.Go] > 0 || seen[report.NoGo] == 0 || seen[report.Undecided] == 0 {
 		t.Errorf("the seeds give %v", seen)
 	}
+}
+
+// Two in a hundred of a cache's clients get the new key soon after the switch. The others have a harmless date.
+func TestNoGoRestsOnTheLuckOfAFewOfACachesClients(t *testing.T) {
+	p := rollover("", ", {id: switch, at: 60d, sign: [B]}", ", peak: 1%")
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]}
+- {name: old, count: 490, software: powerdns, installs: [{at: 20d, anchors: [A, B]}], upstream: isp}
+- {name: box, count: 10, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}`)))
+	seen := map[report.Decision]int{}
+	for seed := range uint64(12) {
+		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+	}
+	if seen[report.NoGo] == 0 {
+		t.Fatalf("the seeds give %v", seen)
+	}
+	errLuck := errors.New("a go rests on the cache's hour")
+	var wrong error
+	if seen[report.Go] > 0 {
+		wrong = fmt.Errorf("%w: the seeds give %v", errLuck, seen)
+	}
+	known.Issue(t, wrong, errLuck)
 }
