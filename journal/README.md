@@ -82,7 +82,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 |---|---|
 | [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
 | [distant-replicas](distant-replicas.md) | How the journal spans continents, and outlasts slow disks |
-| [restarts-and-elections](restarts-and-elections.md) | Why a restart costs no election, and when it need not listen |
+| [restarts-and-elections](restarts-and-elections.md) | Why a follower's restart costs no election |
+| [trying-restarts](trying-restarts.md) | What broke in the changes to restarts, and what held |
 | [checking-the-distant-journal](checking-the-distant-journal.md) | What a second look at the distant journal and its tests found |
 | [a-crowd-costs-the-journal-little](a-crowd-costs-the-journal-little.md) | What a crowd of workers costs the journal |
 | [changing-members](changing-members.md) | How replicas and the authority are replaced, and a lost majority goes on |
@@ -164,9 +165,11 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [published-totals](published-totals.md) | Published totals, and the 2018 example |
 | [search-budget](search-budget.md) | A budget of work for `remedy` and `size` |
 | [polls-in-remedy](polls-in-remedy.md) | Which of a search's trials a poll may stand in for |
+| [every-command-again](every-command-again.md) | What each command, route and page takes at three sizes |
 | [cost-of-the-play](cost-of-the-play.md) | What whole rehearsals take, against 2c2f673d |
 | [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
 | [trying-the-third-fixes](trying-the-third-fixes.md) | What broke in the third round of fixes, and what held |
+| [trying-the-fixes-of-sites-and-luck](trying-the-fixes-of-sites-and-luck.md) | What broke in the fixes of sites and of luck |
 | [splitting-population](splitting-population.md) | How `population` and the run's record were split |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 

@@ -4,7 +4,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The journal**
 
-- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` fails for want of one at 200 ms with five replicas, and an ideal journal would at 600 ms.
+- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` fails for want of one at 80 and 200 ms, and an ideal journal would at 600 ms. Skipping the listening cured the first, but [let founders fork](bugs/vouching-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate.
 - At 200 ms, with 1% loss and a slow disk, [about one failover in a hundred takes just over 3 s](bugs/slow-disks-pre-vote-cost-elections.md). `remedy` takes about 12 round trips for each trial.
@@ -43,8 +43,9 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 - A break that is only a setting, such as a wrong clock within two TTLs of the publication, does not put a gap's first sighting in doubt. That was not seen.
-- The luck of a cache is not checked for small clients that all go off on one date. That was not seen.
-- A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly. Retiring a site that lags over an hour makes everybody `unknown` for a TTL.
+- A small `go` with many large caches has become dear: 60 caches with outages take 5.3 core-seconds, against 0.2 before their luck was checked. Under an `except` for a fault of the root, each replay builds the timeline again.
+- If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.
+- A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly.
 - A first `max_reply` over 1,452 bytes in mid-rollover makes a cache that is known only from captures opaque, and so its clients `unknown`, in earlier phases too.
 - Over 16,000 resolvers, a played phase can show a UDP peak from the first census beside a far lower TCP peak from the play.
 - The table of built-in keys follows the makers' releases. A distribution's backport gives a needless `fails`, until the row has `anchors`.
@@ -74,4 +75,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
+- Nobody else has tried [the fixes of sites and luck](trying-the-fixes-of-sites-and-luck.md).
+- The simulation has no clock that stands still, and brings old voters back only all together.
 - The start-up rule's model has been searched to its end only for three replicas.

@@ -148,6 +148,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
 | [dry-run-hid-a-saved-lag](dry-run-hid-a-saved-lag.md) | The dry run of a reversible step hid a saved lag |
 | [each-course-drew-them-all](each-course-drew-them-all.md) | Each course of a resolver drew all the others again |
+| [each-proposal-read-the-log-again](each-proposal-read-the-log-again.md) | Each waiting proposal read the log again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
@@ -580,6 +581,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-disks-pre-vote-cost-elections](slow-disks-pre-vote-cost-elections.md) | A slow disk's pre-vote cost elections |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
 | [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
+| [small-clients-shared-their-caches-luck](small-clients-shared-their-caches-luck.md) | A `go` rested on the hour of a cache, where many small clients share a date |
 | [small-faults-of-the-forms](small-faults-of-the-forms.md) | Small faults of the console's forms |
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
@@ -672,6 +674,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [upload-spared-on-one-replica](upload-spared-on-one-replica.md) | A deletion through another replica did not spare a fresh upload |
 | [user-days-overflow](user-days-overflow.md) | `owners` gave a negative number of user-days |
 | [verify-skipped-report-text](verify-skipped-report-text.md) | `--verify --rehearse` passed an export whose reports were rewritten |
+| [vouching-let-founders-fork](vouching-let-founders-fork.md) | Vouching let outgrown founders fork |
 | [wait-for-another-models-report](wait-for-another-models-report.md) | Commands waited for ever for a report of an earlier model |
 | [wait-gave-up-a-coordinator-it-could-not-ask](wait-gave-up-a-coordinator-it-could-not-ask.md) | A wait gave up a run whose coordinator it could not ask |
 | [wait-knew-when-its-regime-ends](wait-knew-when-its-regime-ends.md) | A wait knew when its regime would end |
