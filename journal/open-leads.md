@@ -22,6 +22,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - [Crews](crews.md): each lost troupe has all the others tell their load afresh, and a lost conductor has all cast again. A slow conductor of over ten workers is not noticed.
 - [Sweeps](whole-runs.md): with one run for each worker, the slowest machines end the sweep. A whole run counts on 1 KB a resolver, even without overload.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
+- Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
 - [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts, and the census is added up on the coordinator.
 - [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower. So is one whose site was [short long before the start](overload-in-the-past.md).
@@ -77,4 +78,5 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
 - Nobody else has tried [the fixes of sites and luck](trying-the-fixes-of-sites-and-luck.md).
 - The simulation has no clock that stands still, and brings old voters back only all together.
+- Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - The start-up rule's model has been searched to its end only for three replicas.
