@@ -31,3 +31,16 @@ While a checkpoint is encoded nothing is applied, so point 21 had to hold a chan
 | 1,000 blobs for 500, and a backup in place of a read | They set the same scene, now that checkpoints are taken aside. | Nothing |
 | The spin model's `confirmRead` | It lost a condition on boots, so it checks more. | Nothing |
 | `TestDistantReplicas`, which is new | A step is saved before its schedule, so it does not show progress amid faults. It asks no questions of the last run. | See [restarts](restarts-and-elections.md). |
+
+## Where it stands
+
+On a quiet machine, in three runs at each of 80, 200 and 600 ms, `report` added 3 or 4 round trips and `rehearse` 6 to 10. On the crowded one, a single run gave 5, 9 and 5 for `report`.
+
+| `TestADistantLeaderLasts` | Elections in ten minutes | Failovers |
+|---|--:|---|
+| At a load of 55 to 90 | 0 | Eleven in 1.9 to 2.3 s, and **one in 3.08 s** |
+| At the lowest priority, and a load of 115 to 165 | **3** | Twelve in 1.8 to 2.4 s |
+
+So neither run passed as a whole, and it was never run on an idle machine. That the second was starved is likely, but was not shown. At that priority `TestSchedules -round-trip 80ms` had no step acknowledged with either seed, even while peers vouched.
+
+With the vouching reverted, `TestDistantReplicas` passed at all three distances, and one seed of `TestBooks` at 80 and 200 ms. At 600 ms that **failed**: its load had not ended within a `-patience` of five minutes, half of what the README gives. Nothing else was violated. `TestContests` was not run at a distance.
