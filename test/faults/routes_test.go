@@ -119,7 +119,7 @@ func (s *stage) readRoutes(name string) []string {
 
 	paths := map[string]bool{}
 	pages, _ := filepath.Glob("../../docs/*/*.md") // the pattern is sound
-	for _, page := range pages {
+	for _, page := range append(pages, "../../internal/api/README.md") {
 		text, err := os.ReadFile(page)
 		if err != nil {
 			s.t.Fatal(err)
