@@ -20,4 +20,6 @@ Taking the sample in the pass that finds the largest would reach every shard, bu
 
 **Not covered.** This is a sample. It may miss clients that are a small part of a cache's eventful ones, or that lie in none of 32 shards, and bad hours that are under a twentieth of all.
 
+**Since.** [That was so, and the margin now chooses the sample](a-few-of-a-caches-clients-were-not-sampled.md).
+
 **Test.** A case of `TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen`.

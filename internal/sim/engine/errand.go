@@ -19,7 +19,9 @@ type errand interface {
 }
 
 func init() {
-	for _, e := range []errand{&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &gamble{}, &holdingsIn{}} {
+	for _, e := range []errand{
+		&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &summons{}, &gamble{}, &holdingsIn{},
+	} {
 		gob.Register(e)
 	}
 }

@@ -20,7 +20,7 @@ func (j *Job) Excepted() verdict.CauseSet { return j.frames[0].Excepted() }
 func (j *Job) Hidden(ctx context.Context, shares []Shares) (Hidden, error) {
 	scene, err := j.scene(ctx, shares)
 	if err == nil {
-		scene, err = j.sceneWithout(j.Excepted(), scene)
+		scene, err = j.sceneWithout(scene)
 	}
 	return func(r *population.Resolver) ([]verdict.Failure, error) {
 		var account resolver.Account

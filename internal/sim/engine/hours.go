@@ -27,6 +27,8 @@ type gamble struct {
 	// Bets holds the phases that are a go.
 	Bets   []bet
 	Stakes []stake
+	// Witnesses holds those of each cache, by index.
+	Witnesses map[int][]int
 	// Pooled asks only for other lots, and for every break of a limit, to be added to those of other lotteries.
 	Pooled bool
 }
@@ -89,6 +91,9 @@ func (r *Rehearsal) tryOtherHours(
 	}
 	for _, some := range [][]stake{stakes[:firstFew], stakes[firstFew:mostGamblers]} {
 		g := j.newGamble(s.Played, r.FirstPhase, phases, tallies)
+		if err := r.summon(ctx, &g, some); err != nil {
+			return err
+		}
 		broken, err := r.wager(ctx, j.provisionalTask(s.Shares, load.Lottery{}), g, some)
 		for i, scores := range broken {
 			for _, score := range scores {

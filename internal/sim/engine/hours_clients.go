@@ -4,22 +4,19 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 )
 
 // retimed returns the scene of a replay. The hours of the caches above the gambler are part of its luck.
-func (g *gambler) retimed(t retry) *fastforward.Scene {
+func (g *gambler) retimed(t retry, self population.Resolver) *fastforward.Scene {
 	j := g.job
 	other := &fastforward.Scene{Root: j.root, Shares: g.scene.Shares, Until: g.scene.Until}
 	other.Cache = func(index int) (*population.Resolver, error) {
 		if index == g.Index {
-			return new(g.in(t)), nil
+			return &self, nil
 		}
 		r, err := j.roster.Cache(index)
 		if err == nil && j.dependsOn(&g.drawn, index) {
@@ -30,38 +27,10 @@ func (g *gambler) retimed(t retry) *fastforward.Scene {
 	return other
 }
 
-// A cache that never fails may still hand on a new key too late, or only just before it is cut off. So some made-up
-// clients that follow RFC 5011, its pupils, are played below it. They only choose the hours that are looked into.
-const pupils = 8
-
-// pupilsFortune returns when any of a replay's pupils may fail, or else when all do.
-func (g *gambler) pupilsFortune(s *shardRecords, replay int64, all bool) (f fortune, _ error) {
-	p, _ := profile.Builtin("rfc5011")
-	s.drawn = population.Resolver{Behaviours: []population.Behaviour{{
-		Profile: p, Anchors: g.job.root.InitialSigners, Born: keyset.Always, ReadOnlyFrom: keyset.Always,
-		EDNS: p.EDNS, TCP: true, Fragments: true, Upstreams: []int{g.Index}, Site: population.None,
-	}}}
-	for i := range int64(pupils) {
-		s.drawn.Key = draw.Key(g.drawn.Key.For(purposePupils).At(replay*pupils + i))
-		one, err := s.fortune()
-		switch {
-		case err != nil:
-			return f, err
-		case i == 0:
-			f = one
-		case all:
-			f = fortune{keyset.Without(f.failing, keyset.Without(f.failing, one.failing)), f.stolen & one.stolen}
-		default:
-			f = fortune{keyset.Merge(append(f.failing, one.failing...)), f.stolen | one.stolen}
-		}
-	}
-	return f, nil
-}
-
 // harmBelow returns what more a cache and all who depend on it suffer in a replay.
 func (g *gambler) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*judge.Tally, error) {
 	j, cache := g.job, g.Index
-	other := g.retimed(t)
+	other := g.retimed(t, g.in(t))
 	parts := make([]judge.Tally, j.Shards())
 	err := parallel.Each(ctx, len(parts), func(number int) error {
 		shard, err := j.roster.Shard(number)

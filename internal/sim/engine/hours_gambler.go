@@ -22,10 +22,6 @@ type gambler struct {
 	drawn population.Resolver
 	// replays is the most for one retiming.
 	replays int64
-	// byPupils is set while a cache is judged by what clients learn from it, and not by its own failures.
-	byPupils bool
-	// witnesses are played in their place, unless there are none.
-	witnesses []witness
 }
 
 // A score is how its other draws have gone in a phase.
@@ -49,16 +45,16 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	}
 	var open []score
 	for _, b := range g.atStake(one.Users) {
-		if !b.Steady || !g.Pooled && one.isEventful(own.accounts[:len(one.drawn.Behaviours)], b.Phase) {
+		if !b.Steady || !g.Pooled && own.isEventful(b.Phase) {
 			open = append(open, score{Phase: b.Phase, tally: b.Tally, allowed: allHours / 100})
 		}
 	}
 	if !g.Pooled {
-		broken, err := one.brokenEitherWay(ctx, open)
-		if err != nil {
-			return nil, err
+		broken, err := one.brokenTooOften(ctx, open)
+		if err != nil || one.drawn.Opaque {
+			return broken, err
 		}
-		more, err := one.brokenByWitnesses(ctx, g.atStake(one.Users))
+		more, err := one.brokenByWitnesses(ctx, g.atStake(one.Users), g.Witnesses[one.Index])
 		return append(broken, more...), err
 	}
 	one.replays = otherLots
@@ -69,10 +65,10 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	return slices.DeleteFunc(open, func(s score) bool { return s.Breaks == 0 }), err
 }
 
-// isEventful reports whether, by the end of a phase, its hour could matter even under a steady root. It cannot if the
-// resolver has not failed, no hold-down has ended near a takeover, and it and its caches have led a quiet life.
-func (g *gambler) isEventful(own []resolver.Account, phase int) bool {
-	end := g.job.root.Phases[phase].To
+// isEventful reports whether, by the end of a phase, an hour could matter to the resolver just played even under a
+// steady root. None can if it has not failed, no hold-down has ended near a takeover, and it and its caches are quiet.
+func (s *shardRecords) isEventful(phase int) bool {
+	own, end := s.accounts[:len(s.drawn.Behaviours)], s.job.root.Phases[phase].To
 	for k := range own {
 		if slices.ContainsFunc(own[k].Failures, func(f verdict.Failure) bool { return f.From < end }) {
 			return true
@@ -83,7 +79,7 @@ func (g *gambler) isEventful(own []resolver.Account, phase int) bool {
 			}
 		}
 	}
-	return g.job.anyOnTheWay(&g.drawn, func(b *population.Behaviour) bool { return !isQuiet(b, end) })
+	return s.job.anyOnTheWay(&s.drawn, func(b *population.Behaviour) bool { return !isQuiet(b, end) })
 }
 
 // isQuiet reports whether, up to a moment, a behaviour has always run with the right time and on a sound path,
@@ -93,22 +89,6 @@ func isQuiet(b *population.Behaviour, end int64) bool {
 	sound := b.ClockOffset == 0 && b.ClockDriftPPB == 0 && b.LossPPB == 0
 	untouched := (len(b.Installs) == 0 || b.Installs[0].At >= end) && (len(b.Mends) == 0 || b.Mends[0].At >= end)
 	return runs && sound && untouched && b.State == population.Kept && b.AnchorRefresh == population.AnchorRefresh{}
-}
-
-// brokenEitherWay returns those of some phases that its own luck breaks too often, and then those that its pupils' do.
-func (g *gambler) brokenEitherWay(ctx context.Context, open []score) ([]score, error) {
-	broken, err := g.brokenTooOften(ctx, slices.Clone(open))
-	if err != nil || !g.Shared || g.drawn.Opaque {
-		return broken, err
-	}
-	root := g.job.root
-	open = slices.DeleteFunc(open, func(s score) bool { return !root.HasTakeoverBefore(root.Phases[s.Phase].To) })
-	for k := range open { // Pupils notice only some of the bad hours, so one is too many.
-		open[k].allowed = 0
-	}
-	g.byPupils = true
-	more, err := g.brokenTooOften(ctx, open)
-	return append(broken, more...), err
 }
 
 // brokenTooOften returns those of some phases in which any retiming breaks a limit more than once in a hundred.
@@ -163,16 +143,19 @@ func (g *gambler) replay(ctx context.Context, change retiming, scores []score) e
 // replayAlike does so for phases with one longestTTL.
 func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, open []*score) error {
 	records := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	own, err := g.ownFortune(&records, ttl)
+	records.drawn = g.standIn(g.drawn, ttl)
+	own, err := records.fortune()
 	for n := int64(1); n <= g.replays && len(open) > 0 && err == nil; n++ {
 		var other fortune
-		other, err = g.otherFortune(&records, retry{change, n}, ttl)
+		t := retry{change, n}
+		records.player.Scene, records.drawn = g.retimed(t, g.in(t)), g.standIn(g.in(t), ttl)
+		other, err = records.fortune()
 		open = slices.DeleteFunc(open, func(s *score) bool {
 			frame, more := g.job.frames[s.Phase], new(judge.Tally)
 			other.addBeyond(own, more, frame, g.Users)
 			limit := frame.BrokenWith(s.tally, more)
-			if limit != nil && s.Breaks == 0 && (g.byPupils || g.Users > g.drawn.Users) && err == nil {
-				more, err = g.harmBelow(ctx, retry{change, n}, frame)
+			if limit != nil && s.Breaks == 0 && g.Users > g.drawn.Users && err == nil {
+				more, err = g.harmBelow(ctx, t, frame)
 				limit, s.inquiries = frame.BrokenWith(s.tally, more), s.inquiries+1
 			}
 			if limit != nil {
@@ -184,35 +167,12 @@ func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, o
 	return err
 }
 
-func (g *gambler) ownFortune(s *shardRecords, ttl int64) (fortune, error) {
-	if g.witnesses != nil { // Each is held against its own.
-		return fortune{}, nil
-	}
-	if g.byPupils {
-		return g.pupilsFortune(s, 0, true)
-	}
-	s.drawn = g.standIn(g.drawn, ttl)
-	return s.fortune()
-}
-
-func (g *gambler) otherFortune(s *shardRecords, t retry, ttl int64) (fortune, error) {
-	s.player.Scene = g.retimed(t)
-	if g.witnesses != nil {
-		return g.witnessesFortune(s)
-	}
-	if g.byPupils {
-		return g.pupilsFortune(s, t.number, false)
-	}
-	s.drawn = g.standIn(g.in(t), ttl)
-	return s.fortune()
-}
-
 // in returns the gambler as it is in a replay. No start sets the hour of a cache that does not validate, which waits
-// until it is asked. But pupils need its starts and outages, and are in doubt of that hour themselves.
+// until it is asked.
 func (g *gambler) in(t retry) population.Resolver {
 	r := t.of(g.drawn)
 	for k := range r.Behaviours {
-		if b := &r.Behaviours[k]; b.Validation == population.Off && len(b.Mends) == 0 && !g.byPupils {
+		if b := &r.Behaviours[k]; b.Validation == population.Off && len(b.Mends) == 0 {
 			b.Born, b.Restarts = keyset.Always, population.Restarts{}
 			b.Installs, b.Outages = nil, nil
 		}

@@ -1,12 +1,10 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -164,24 +162,40 @@ func TestNoGoRestsOnTheHourAtWhichAFailureBegins(t *testing.T) {
 	}
 }
 
-// Two in a hundred of a cache's clients get the new key soon after the switch. The others have a harmless date.
+// A few of a cache's clients get the new key soon after the switch. The others have a harmless date.
 func TestNoGoRestsOnTheLuckOfAFewOfACachesClients(t *testing.T) {
-	p := rollover("", ", {id: switch, at: 60d, sign: [B]}", ", peak: 1%")
-	people := must.Have(population.Parse("people.yaml", []byte(`groups:
-- {name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]}
-- {name: old, count: 490, software: powerdns, installs: [{at: 20d, anchors: [A, B]}], upstream: isp}
-- {name: box, count: 10, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}`)))
-	seen := map[report.Decision]int{}
-	for seed := range uint64(12) {
-		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+	const (
+		isp = "{name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]"
+		top = "{name: top, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]}"
+	)
+	for name, c := range map[string]struct {
+		caches    string
+		few, rest int
+		mustGo    bool
+	}{
+		"twice the limit":            {caches: isp + "}", few: 10, rest: 490},
+		"just over it, among many":   {caches: isp + "}", few: 110, rest: 9890},
+		"behind two caches":          {caches: isp + ", upstream: top}, " + top, few: 10, rest: 490},
+		"just within it":             {caches: isp + "}", few: 4, rest: 496, mustGo: true},
+		"well within it, among many": {caches: isp + "}", few: 30, rest: 9970, mustGo: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := rollover("", ", {id: switch, at: 60d, sign: [B]}", ", peak: 1%")
+			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups: [%s,
+  {name: old, count: %d, software: powerdns, installs: [{at: 20d, anchors: [A, B]}], upstream: isp},
+  {name: box, count: %d, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}]`,
+				c.caches, c.rest, c.few)))
+			seeds, seen := uint64(12), map[report.Decision]uint64{}
+			if c.mustGo {
+				seeds = 3
+			}
+			for seed := range seeds {
+				seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+			}
+			if c.mustGo && seen[report.Go] < seeds || !c.mustGo && (seen[report.Go] > 0 || seen[report.NoGo] == 0) {
+				t.Errorf("the seeds give %v", seen)
+			}
+		})
 	}
-	if seen[report.NoGo] == 0 {
-		t.Fatalf("the seeds give %v", seen)
-	}
-	errLuck := errors.New("a go rests on the cache's hour")
-	var wrong error
-	if seen[report.Go] > 0 {
-		wrong = fmt.Errorf("%w: the seeds give %v", errLuck, seen)
-	}
-	known.Issue(t, wrong, errLuck)
 }

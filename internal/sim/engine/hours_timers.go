@@ -13,9 +13,8 @@ import (
 // other draws.
 
 var (
-	purposeHours  = draw.NewPurpose("other hours")
-	purposePupils = draw.NewPurpose("pupils")
-	purposeHaste  = draw.NewPurpose("haste")
+	purposeHours = draw.NewPurpose("other hours")
+	purposeHaste = draw.NewPurpose("haste")
 )
 
 // A retiming frees a behaviour's timers from its dates.

@@ -1,98 +1,197 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// Many small clients that share a date, such as that of an install, also share their cache's luck: they all get the new
-// key in time or none does. So a sample of those whose lives are not quiet, its witnesses, is played below it too.
-// Like pupils, they only choose the hours that are looked into.
+// A cache that never fails may still hand on a new key too late for some clients, or drop the old one too soon. So its
+// real clients, the witnesses, are played below it at each other hour, and one hour that breaks a limit is too many.
+// They are chosen by their users, so many for each margin's worth. Any part of them that could break a limit is then
+// among them, however small it is beside the rest, and whatever it has in common.
 
 const (
-	mostWitnesses = 8
-	witnessShards = 32
-	// witnessHours is the replays for each retiming.
-	witnessHours = 32
+	// witnessesPerGrain is how many stand for the fewest users that could break a limit.
+	witnessesPerGrain = 32
+	// mostGrains bounds the work under a very thin margin, as mostGamblers does.
+	mostGrains = 1024
 )
+
+// hearings says how many for each grain are played at an hour, for as long as they break a limit. The fewer they are,
+// the more each counts for, in percent, so that a part which does break it is not passed over.
+var hearings = []struct{ perGrain, percent int64 }{{1, 400}, {4, 250}, {witnessesPerGrain, 150}}
+
+var purposeWitnesses = draw.NewPurpose("witnesses")
+
+// grain returns the users of the smallest part of a cache's clients that is sought.
+func (b bet) grain(cache stake) int64 {
+	return min(max(b.Room+1, b.Tally.Users/mostGrains), cache.Users)
+}
+
+// isWitness picks the same ones for a fine grain as for a coarse one, and more.
+func isWitness(r *population.Resolver, grain int64) bool {
+	lot := r.Key.For(purposeWitnesses).Below(0, draw.Billion)
+	return draw.MulDiv(lot, grain, draw.Billion) < r.Users*witnessesPerGrain
+}
+
+// afterTakeover returns those of some bets in which it matters when a new key was handed on.
+func (j *Job) afterTakeover(bets []bet) []bet {
+	return slices.DeleteFunc(bets, func(b bet) bool { return !j.root.HasTakeoverBefore(j.root.Phases[b.Phase].To) })
+}
+
+// A summons is the errand that finds the witnesses of some caches, given the finest grain of each. All are by index.
+type summons struct{ Grains map[int]int64 }
+
+func (*summons) String() string { return "witnesses" }
+
+func (s *summons) do(_ context.Context, t *thread, position int) (any, error) {
+	found := map[int][]int{}
+	return found, t.eachShard(position, func(shard *population.Shard) error {
+		for i := range shard.Len() {
+			shard.Outline(i, &t.drawn)
+			call := func(cache int) bool {
+				if grain := s.Grains[cache]; grain > 0 && isWitness(&t.drawn, grain) {
+					found[cache] = append(found[cache], shard.Index(i))
+				}
+				return false
+			}
+			call(shard.Index(i))
+			t.job.anyOnTheWay(&t.drawn, func(b *population.Behaviour) bool {
+				return slices.ContainsFunc(b.Upstreams, call)
+			})
+		}
+		return nil
+	})
+}
+
+// summon gives a gamble those of each cache among some stakes.
+func (r *Rehearsal) summon(ctx context.Context, g *gamble, stakes []stake) error {
+	const positions = 32
+	grains := map[int]int64{}
+	for _, s := range stakes {
+		for _, b := range r.Job.afterTakeover(g.atStake(s.Users)) {
+			if known := grains[s.Index]; s.Shared && (known == 0 || b.grain(s) < known) {
+				grains[s.Index] = b.grain(s)
+			}
+		}
+	}
+	if len(grains) == 0 {
+		return nil
+	}
+	parts, err := ask[map[int][]int](ctx, r, r.Job.overShards(&summons{grains}, positions))
+	g.Witnesses = map[int][]int{}
+	for _, found := range parts {
+		for cache, some := range found {
+			g.Witnesses[cache] = append(g.Witnesses[cache], some...)
+		}
+	}
+	return err
+}
 
 type witness struct {
 	drawn population.Resolver
-	rank  uint64
-	own   fortune
+	// own is its fortune at the cache's own hour, and other that in the replay playedIn.
+	own, other fortune
+	playedIn   int64
+	// isCache is set if it is the cache itself, for its own users.
+	isCache bool
 }
 
-// brokenByWitnesses returns those of some bets that a cache loses at an hour which fails a witness.
-func (g *gambler) brokenByWitnesses(ctx context.Context, bets []bet) (_ []score, err error) {
-	var open []score
-	for _, b := range bets {
-		if root := g.job.root; root.HasTakeoverBefore(root.Phases[b.Phase].To) {
-			open = append(open, score{Phase: b.Phase, tally: b.Tally})
+// A panel is a bet with the witnesses to whom an hour could matter in it. It goes by no other phase.
+type panel struct {
+	bet
+	grain     int64
+	witnesses []*witness
+	// sampled is set if any of them stands for more than itself.
+	sampled bool
+}
+
+// panels returns those of some bets.
+func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, error) {
+	panels := make([]panel, len(bets))
+	for k, b := range bets {
+		panels[k] = panel{bet: b, grain: b.grain(g.stake)}
+	}
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
+		w := &witness{isCache: index == g.Index}
+		err := g.job.drawStake(stake{Index: index}, &w.drawn)
+		if err == nil {
+			s.drawn = w.drawn
+			w.own, err = s.fortune()
 		}
-	}
-	if len(open) == 0 || !g.Shared || g.drawn.Opaque {
-		return nil, nil
-	}
-	g.witnesses, err = g.callWitnesses(ctx)
-	if len(g.witnesses) == 0 {
-		return nil, err
-	}
-	g.byPupils, g.replays = true, witnessHours
-	return g.brokenTooOften(ctx, open)
-}
-
-// callWitnesses draws them by their users, from evenly spread shards.
-func (g *gambler) callWitnesses(ctx context.Context) (all []witness, _ error) {
-	j := g.job
-	eventful := func(b population.Behaviour) bool { return !isQuiet(&b, keyset.Never) }
-	s := shardRecords{job: j, player: newPlayer(ctx, g.scene)}
-	for number := 0; number < j.Shards(); number += 1 + (j.Shards()-1)/witnessShards {
-		shard, err := j.roster.Shard(number)
 		if err != nil {
 			return nil, err
 		}
-		for i := range shard.Len() {
-			shard.Outline(i, &s.drawn)
-			if s.drawn.Users == 0 || !j.dependsOn(&s.drawn, g.Index) {
-				continue
-			}
-			w := witness{rank: s.drawn.Key.For(purposePupils).At(0) / uint64(s.drawn.Users)}
-			if len(all) == mostWitnesses && w.rank > all[mostWitnesses-1].rank {
-				continue
-			}
-			shard.Draw(i, &w.drawn)
-			if slices.ContainsFunc(w.drawn.Behaviours, eventful) {
-				all = append(all, w)
-				slices.SortFunc(all, func(a, b witness) int { return cmp.Compare(a.rank, b.rank) })
-				all = all[:min(len(all), mostWitnesses)]
+		for k := range panels {
+			if p := &panels[k]; isWitness(&w.drawn, p.grain) && (!p.Steady || s.isEventful(p.Phase)) {
+				p.witnesses = append(p.witnesses, w)
+				p.sampled = p.sampled || w.drawn.Users*witnessesPerGrain < p.grain
 			}
 		}
 	}
-	for i := range all {
-		var err error
-		s.drawn = all[i].drawn
-		all[i].own, err = s.fortune()
-		if err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
+	return slices.DeleteFunc(panels, func(p panel) bool { return len(p.witnesses) == 0 }), nil
 }
 
-// witnessesFortune returns when any of them may fail in a replay, but not at its cache's own hour.
-func (g *gambler) witnessesFortune(s *shardRecords) (f fortune, _ error) {
-	for _, w := range g.witnesses {
-		s.drawn = w.drawn
-		one, err := s.fortune()
-		if err != nil {
-			return f, err
+// brokenByWitnesses returns those of some bets that a cache's witnesses lose at any other hour.
+func (g *gambler) brokenByWitnesses(ctx context.Context, bets []bet, indexes []int) (broken []score, _ error) {
+	s := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
+	open, err := g.panels(&s, g.job.afterTakeover(bets), indexes)
+	replay := int64(0)
+	for _, change := range retimings {
+		for n := int64(1); n <= firstHours && change.suits(&g.drawn) && len(open) > 0 && err == nil; n++ {
+			t := retry{change, n}
+			cache := t.of(g.drawn)
+			s.player.Scene = g.retimed(t, cache)
+			replay++
+			open = slices.DeleteFunc(open, func(one panel) bool {
+				var lost score
+				if err == nil {
+					lost, err = one.hear(&s, cache, replay)
+				}
+				if lost.First != nil {
+					broken = append(broken, lost)
+				}
+				return lost.First != nil
+			})
 		}
-		f.failing = append(f.failing, keyset.Without(one.failing, w.own.failing)...)
-		f.stolen |= one.stolen &^ w.own.stolen
 	}
-	return fortune{keyset.Merge(f.failing), f.stolen}, nil
+	return broken, err
+}
+
+// hear returns the limit that the witnesses break in the scene at hand, if any.
+func (p *panel) hear(s *shardRecords, cache population.Resolver, replay int64) (lost score, err error) {
+	frame := s.job.frames[p.Phase]
+	for _, h := range hearings {
+		if h.perGrain == witnessesPerGrain && !p.sampled {
+			h.percent = 100
+		}
+		var more judge.Tally
+		for _, w := range p.witnesses {
+			weight := max(w.drawn.Users*witnessesPerGrain, p.grain)
+			if w.drawn.Key.For(purposeWitnesses).Below(replay, p.grain*witnessesPerGrain) >= weight*h.perGrain {
+				continue
+			}
+			if w.playedIn != replay {
+				s.drawn, w.playedIn = w.drawn, replay
+				if w.isCache {
+					s.drawn = cache
+				}
+				w.other, err = s.fortune()
+				if err != nil {
+					return lost, err
+				}
+			}
+			users := max(w.drawn.Users, (p.grain+h.perGrain-1)/h.perGrain)
+			w.other.addBeyond(w.own, &more, frame, (users*h.percent+99)/100)
+		}
+		lost = score{Phase: p.Phase, Breaks: 1, First: frame.BrokenWith(p.Tally, &more)}
+		if lost.First == nil {
+			break
+		}
+	}
+	return lost, nil
 }

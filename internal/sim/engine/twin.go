@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
@@ -39,12 +40,12 @@ func (s *shardRecords) uncover(account *resolver.Account, b *population.Behaviou
 		return nil
 	}
 	if scene := s.player.Scene; t.of != scene {
-		other, err := j.twins.Get(scene, func() (*fastforward.Scene, error) { return j.sceneWithout(excepted, scene) })
+		other, err := j.twins.Get(scene, func() (*fastforward.Scene, error) { return j.sceneWithout(scene) })
 		if err != nil {
 			return err
 		}
-		t.of = scene
-		t.player = fastforward.Player{Scene: other, Interrupted: s.player.Interrupted, Allocate: s.player.Allocate}
+		t.of, t.player.Scene = scene, other
+		t.player.Interrupted, t.player.Allocate = s.player.Interrupted, s.player.Allocate
 	}
 	t.player.Account, t.account.Counted = &t.account, account.Counted
 	if err := t.player.Play(s.drawn.Key, j.behaviourWithout(excepted, b)); err != nil {
@@ -102,21 +103,36 @@ func withCausesOf(f, other verdict.Failure) verdict.Failure {
 	return f
 }
 
-// sceneWithout returns a scene whose root and caches lack the faults behind some causes.
-func (j *Job) sceneWithout(causes verdict.CauseSet, s *fastforward.Scene) (*fastforward.Scene, error) {
-	other := &fastforward.Scene{Root: s.Root, Shares: s.Shares, Until: s.Until}
+// A soundRoot lacks the excepted faults. Its shares are nil if they are those of the scene that has the faults.
+type soundRoot struct {
+	*fastforward.Root
+	shares *load.Shares
+}
+
+func (j *Job) newSoundRoot() (soundRoot, error) {
+	sound, causes := soundRoot{Root: j.root}, j.Excepted()
 	if p, differs := planWithout(causes, j.plan); differs {
-		timeline, err := keyset.BuildFromOrigin(p, s.FirstDate)
+		timeline, err := keyset.BuildFromOrigin(p, j.root.FirstDate)
 		if err != nil {
-			return nil, err
+			return sound, err
 		}
-		other.Root = rootFor(p, timeline)
+		sound.Root = rootFor(p, timeline)
 	}
 	if causes.Has(verdict.Overload) {
-		other.Shares = load.NewShares(load.NewAmpleSchedule(other.Timeline))
+		sound.shares = load.NewShares(load.NewAmpleSchedule(sound.Timeline))
 	} else if causes&ofTheRoot != 0 { // Even if it has no such fault: one in a later phase must not bear on this one.
-		other.Shares = load.NewShares(load.NewSchedule(other.Timeline))
+		sound.shares = load.Alone(sound.Timeline)
 	}
+	return sound, nil
+}
+
+// sceneWithout returns a scene whose root and caches lack the excepted faults.
+func (j *Job) sceneWithout(s *fastforward.Scene) (*fastforward.Scene, error) {
+	sound, err := j.soundRoot()
+	if err != nil {
+		return nil, err
+	}
+	other := &fastforward.Scene{Root: sound.Root, Shares: cmp.Or(sound.shares, s.Shares), Until: s.Until}
 	other.Cache = func(index int) (*population.Resolver, error) {
 		cache, err := s.Cache(index)
 		if err != nil {
@@ -125,7 +141,7 @@ func (j *Job) sceneWithout(causes verdict.CauseSet, s *fastforward.Scene) (*fast
 		cache = new(*cache)
 		cache.Behaviours = slices.Clone(cache.Behaviours)
 		for k := range cache.Behaviours {
-			cache.Behaviours[k] = *j.cacheWithout(causes, &cache.Behaviours[k])
+			cache.Behaviours[k] = *j.cacheWithout(j.Excepted(), &cache.Behaviours[k])
 		}
 		return cache, nil
 	}
