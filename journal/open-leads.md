@@ -39,12 +39,13 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Verdicts**
 
+- Over 16,000 resolvers, a phase's `needed` can depend on the plan's end: 245 against 212 in one input. So an amended run can differ from a fresh one in its figures of load. 2c2f673d does that too.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 - A break that is only a setting, such as a wrong clock within two TTLs of the publication, does not put a gap's first sighting in doubt. That was not seen.
-- A small `go` with many large caches has become dear: 60 caches with outages take 5.3 core-seconds, against 0.2 before their luck was checked. Under an `except` for a fault of the root, each replay builds the timeline again.
+- A small `go` with many large caches has become dear: 60 caches with outages take 3.4 core-seconds, against 0.2 before their luck was checked.
 - If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.
 - A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly.
 - A first `max_reply` over 1,452 bytes in mid-rollover makes a cache that is known only from captures opaque, and so its clients `unknown`, in earlier phases too.
@@ -76,7 +77,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
-- Nobody else has tried [the fixes of sites and luck](trying-the-fixes-of-sites-and-luck.md).
+- Nobody else has tried [the choice of a cache's witnesses](bugs/a-few-of-a-caches-clients-were-not-sampled.md).
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - The start-up rule's model has been searched to its end only for three replicas.
