@@ -26,7 +26,7 @@ func (r *Revision) Stakes(ctx context.Context, task *Task, earlier *Result) (*Re
 		return nil, err
 	}
 	var mu sync.Mutex
-	was, is := changedStakes{below: map[int]int64{}}, changedStakes{below: map[int]int64{}}
+	was, is := changedStakes{someStakes: noStakes()}, changedStakes{someStakes: noStakes()}
 	err = r.delta.Each(ctx, r.mostRows, func(before, after *population.Shard) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -40,18 +40,18 @@ func (r *Revision) Stakes(ctx context.Context, task *Task, earlier *Result) (*Re
 	slices.Sort(was.rows)
 	slices.Sort(is.rows)
 	own, ownKnown := reviseOwn(parts, &was, &is)
-	below, belowKnown := reviseBelow(parts, &was, &is)
+	revised, belowKnown := reviseBelow(parts, &was, &is)
 	if !ownKnown || !belowKnown {
 		return nil, errStakesUnknown
 	}
-	return inFirstPosition(task, someStakes{own, below})
+	revised.Own = own
+	return inFirstPosition(task, revised)
 }
 
 // changedStakes is what the rows of a delta count for in one of its rosters.
 type changedStakes struct {
-	rows  []int
-	own   []stake
-	below map[int]int64
+	rows []int
+	someStakes
 }
 
 func (c *changedStakes) add(shard *population.Shard) {
@@ -60,9 +60,9 @@ func (c *changedStakes) add(shard *population.Shard) {
 		shard.Outline(i, &drawn)
 		c.rows = append(c.rows, shard.Index(i))
 		if drawn.Users > 0 {
-			c.own = append(c.own, stake{Index: shard.Index(i), Users: drawn.Users})
+			c.Own = append(c.Own, stake{Index: shard.Index(i), Users: drawn.Users})
 		}
-		addToCaches(c.below, &drawn, drawn.Users)
+		c.addClient(&drawn)
 	}
 }
 
@@ -92,7 +92,7 @@ func reviseOwn(parts []someStakes, was, is *changedStakes) (own []stake, known b
 			own = append(own, stake{Index: index, Users: s.Users})
 		}
 	}
-	all = largest(slices.Concat(own, is.own), len(own)+len(is.own))
+	all = largest(slices.Concat(own, is.Own), len(own)+len(is.Own))
 	if len(lasts) == 0 {
 		return all, true
 	} else if len(own) == 0 {
@@ -102,25 +102,26 @@ func reviseOwn(parts []someStakes, was, is *changedStakes) (own []stake, known b
 	return all, len(all) >= mostStakes
 }
 
-// reviseBelow reports whether it is known which caches still have clients. The last to leave may have had no users.
-func reviseBelow(parts []someStakes, was, is *changedStakes) (below map[int]int64, known bool) {
-	left := map[int]int64{}
+// reviseBelow returns the clients of each cache. They are not known if one is in the delta without all of its own.
+func reviseBelow(parts []someStakes, was, is *changedStakes) (_ someStakes, known bool) {
+	all := noStakes()
 	for _, part := range parts {
-		for index, users := range part.Below {
-			left[index] += users
+		for index, clients := range part.Clients {
+			all.Clients[index] += clients
+			all.Below[index] += part.Below[index]
 		}
 	}
-	for index, users := range left {
-		gone, lost := was.below[index]
-		later, stays := was.placeIn(is, index)
-		_, gained := is.below[later]
-		if stays && lost && users == gone && !gained || !stays && users != gone {
-			return nil, false
-		} else if stays {
-			is.below[later] += users - gone
+	for index, clients := range all.Clients {
+		switch later, stays := was.placeIn(is, index); {
+		case clients == was.Clients[index]:
+		case stays:
+			is.Clients[later] += clients - was.Clients[index]
+			is.Below[later] += all.Below[index] - was.Below[index]
+		default:
+			return someStakes{}, false
 		}
 	}
-	return is.below, true
+	return is.someStakes, true
 }
 
 // inFirstPosition returns an errand's result in which that has all of the answer.

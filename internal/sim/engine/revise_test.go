@@ -232,6 +232,18 @@ func TestARevisionGivesWhatARoundWould(t *testing.T) {
 	}
 }
 
+// An update that leaves a cache's row as it was puts that in the delta, but not its clients.
+func TestRevisedStakesKeepACacheWhoseClientsHaveNoUsers(t *testing.T) {
+	t.Parallel()
+	const rows = "id,users,upstream,updates,observed_at\ncache,900,,manual,9d\nidle,0,cache,,9d"
+	last, window := jobToRevise("groups: [{name: g, count: 1}]", rows), keyset.Span{To: input.Day}
+	job := must.Have(updated(t, last, "id,updates,observed_at\ncache,manual,1d"))
+	got := tallied(t, job, window, job.RevisionOf(last, population.MaxResolvers), tallied(t, last, window, nil, nil))
+	if want := tallied(t, job, window, nil, nil); got.largest != want.largest {
+		t.Errorf("the stakes are %.40s, not %.40s", got.largest, want.largest)
+	}
+}
+
 func TestARevisionCountsTheClientsOfAChangedCache(t *testing.T) {
 	t.Parallel()
 	last := computeAfresh(t, jobToRevise("groups: [{name: g, count: 1}]", "id,upstream\na,\nb,a\nc,b\nd,\ne,d"))

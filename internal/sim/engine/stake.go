@@ -24,14 +24,22 @@ type stakeCount struct{ Most int }
 
 func (*stakeCount) String() string { return "stakes" }
 
-// someStakes holds the largest by their own users among some resolvers, and how many of those are below each cache.
+// someStakes holds the largest by their own users among some resolvers.
 type someStakes struct {
-	Own   []stake
-	Below map[int]int64
+	Own []stake
+	// Clients counts those of the resolvers that forward to each cache, and Below their users.
+	Clients, Below map[int]int64
+}
+
+func noStakes() someStakes { return someStakes{Clients: map[int]int64{}, Below: map[int]int64{}} }
+
+func (s *someStakes) addClient(r *population.Resolver) {
+	addToCaches(s.Clients, r, 1)
+	addToCaches(s.Below, r, r.Users)
 }
 
 func (c *stakeCount) do(_ context.Context, t *thread, position int) (any, error) {
-	some := &someStakes{Below: map[int]int64{}}
+	some := new(noStakes())
 	least := int64(1)
 	return some, t.eachShard(position, func(shard *population.Shard) error {
 		for i := range shard.Len() {
@@ -39,7 +47,7 @@ func (c *stakeCount) do(_ context.Context, t *thread, position int) (any, error)
 			if t.drawn.Users >= least {
 				some.Own = append(some.Own, stake{Index: shard.Index(i), Users: t.drawn.Users})
 			}
-			addToCaches(some.Below, &t.drawn, t.drawn.Users)
+			some.addClient(&t.drawn)
 		}
 		some.Own = largest(some.Own, c.Most)
 		if len(some.Own) == c.Most {
