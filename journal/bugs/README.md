@@ -502,6 +502,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
 | [review-let-amendments-lift-findings](review-let-amendments-lift-findings.md) | The gate's review let amendments lift saved findings |
 | [review-took-a-replica-over-its-budget](review-took-a-replica-over-its-budget.md) | The review of saved logs took a replica over its budget |
+| [revised-stakes-forgot-clients-without-users](revised-stakes-forgot-clients-without-users.md) | Revised stakes forgot a cache's clients without users |
 | [revocation-in-an-upgrade-lost-the-quorum](revocation-in-an-upgrade-lost-the-quorum.md) | A revocation during an upgrade stopped the journal |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
