@@ -67,6 +67,29 @@ groups:
 	}
 }
 
+// So it is for the clients of such a forwarder. A drop moves its last retry past the checkpoint.
+func TestNoFailureIsSureBehindAForwarderWhoseCacheMayHaveRecovered(t *testing.T) {
+	c := populationtest.Case{Plan: `
+start: 2030-01-01
+end: 20d
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -60d}}
+sites:
+  - {name: a, share: 100%, changes: [{at: 1d, udp_per_second: 1}, {at: 1d18h, udp_per_second: 1000000}]}
+  - {name: z, share: 0%, max_reply: 512, outages: [{from: 4d, for: 99d, transport: tcp}]}
+steps: [{id: switch, at: 10d2h, sign: [K2]}, {id: look, at: 370h}]`, Groups: `
+groups:
+  - {name: noisy, count: 40, users: 15000, software: dnsmasq, anchors: [other], offline: [{at: 2d, for: 100d}]}
+  - {name: isp, count: 8, software: unbound, forwarding: strict, restarts: [{at: 1d}, {at: 370h}], updates: manual,
+     anchors: [K1], anchor_refresh: {at_start: true}}
+  - {name: box, count: 20, software: unbound, upstream: isp, forward_first: true, site: z, anchors: [K1, K2]}
+  - {name: leaf, count: 30, upstream: box, anchors: [K1, K2], software: dnsmasq}`}
+	if len(compareWithCut(t, playAll(t, jobOf(t, c, 38)), 1)) == 0 {
+		t.Error("the play was not cut short")
+	}
+}
+
 // With other timers, each would have fetched again as soon as the limit was raised.
 func TestADropCanMoveARetryToWhenASiteChanges(t *testing.T) {
 	c := populationtest.Case{Plan: `

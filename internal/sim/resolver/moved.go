@@ -53,7 +53,7 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 		span.From += outstays
 		return span
 	case cause == verdict.UpstreamFailing && u.cachesRepaired,
-		r.behaviour.ForwardFirst && len(r.Upstreams) > 0: // However the root fails it, a cache may recover at any time.
+		u.fallsBack: // However the root fails a forwarder, a cache may recover at any time.
 		recent.From -= ttl
 	default:
 		lasts = r.World.isUneventful(recent) || c.longestWith(r, beyondProbes, recent) == recent

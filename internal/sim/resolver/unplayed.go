@@ -23,6 +23,8 @@ type unplayed struct {
 	longestFetch, longestPause int64
 	// cachesLag is set if any of those caches has one of its own, and cachesRepaired if any has an owner who steps in.
 	cachesLag, cachesRepaired bool
+	// fallsBack is set if it or any of them may ask the root in place of a cache.
+	fallsBack bool
 	// repaired holds the keys that its owner may have given it by now.
 	repaired keyset.Keys
 	// sure is the part of the last span of running time in which it fails, whatever is dropped.
@@ -61,6 +63,7 @@ func (u *unplayed) follow(
 ) (sites uint64, _ error) {
 	u.longestPause = max(u.longestPause, b.Profile.BogusTTL, b.Profile.RetryWhenFailing)
 	u.longestFetch = max(u.longestFetch, LongestFetchOf(b))
+	u.fallsBack = u.fallsBack || b.ForwardFirst && len(b.Upstreams) > 0
 	if tracksKeys(b) {
 		u.learners = append(u.learners, b)
 	}
