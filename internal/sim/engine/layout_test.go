@@ -188,3 +188,51 @@ func TestLargerRepliesLaterLeaveTheRecordsOfCapturedResolversAlone(t *testing.T)
 		}
 	}
 }
+
+// The site froze while the zone's data had bad signatures. Programs remember those, and caches hand them on.
+func TestARetiredSitesBadDataLingersAsAThawedOnesDoes(t *testing.T) {
+	const groups = `groups:
+- {name: isp, count: 1, users: 0, validation: 'off'}
+- {name: box, count: 9, software: unbound, upstream: isp}
+- {name: own, count: 9, software: powerdns}`
+	for site, want := range map[string][3]int64{
+		"frozen: [{from: 10d1h, for: 9d23h}]":                                {0, 9, 18},
+		"frozen: [{from: 10d1h, for: 99d}], changes: [{at: 20d, share: 0%}]": {0, 9, 18},
+		"changes: [{at: 20d, share: 0%}]":                                    {18, 18, 18},
+	} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 30d
+zone: {dnskey_ttl: 1h, max_ttl: 48h, signature_validity: 40d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 10d, for: 2h, kind: bad-data-signatures}]}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a}, {name: b, %s}]
+steps: [{id: then, at: 20d}, {id: soon, at: 20d12h}, {id: late, at: 25d}]`, site)))
+		for i, phase := range run(t, newJob(t, p, must.Have(population.Parse("people.yaml", []byte(groups))), 1))[1:] {
+			if got := phase.Validates; got != want[i] {
+				t.Errorf("with %s, %d validate in %s, want %d", site, got, phase.Step, want[i])
+			}
+		}
+	}
+}
+
+// The site froze with the next ZSK in its set, but copies from before that last longer than the overlap.
+func TestACopyFromBeforeAFreezeOutlastsItsLayout(t *testing.T) {
+	for overlap, want := range map[string]int64{"3d": 0, "5d": 40} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 40d
+zone: {dnskey_ttl: 96h, max_ttl: 48h, signature_validity: 30d, resign_every: 10d,
+  zsk: {algorithm: RSASHA256, rolls: [593h], overlap: %s}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, frozen: [{from: 543h, for: 99d}]}, {name: b, from: 603h, share: 50%%}]
+steps: [{id: arrive, at: 603h}, {id: late, at: 640h}]`, overlap)))
+		people := must.Have(population.Parse("people.yaml",
+			[]byte("groups: [{name: box, count: 40, software: dnsmasq, site: b}]")))
+		if got := run(t, newJob(t, p, people, 1))[1].Validates; got != want {
+			t.Errorf("with an overlap of %s, %d validate, want %d", overlap, got, want)
+		}
+	}
+}

@@ -20,6 +20,7 @@ func NewWorld(t *keyset.Timeline) *World {
 		own.Sites = layout.Sites
 		all[i] = indexWorld(&own)
 		all[i].layouts, all[i].lasts = all, layout.Span
+		all[i].lastBadData = keyset.Always
 		if i > 0 {
 			all[i].succeed(all[i-1])
 		}
@@ -61,6 +62,32 @@ func (w *World) succeed(last *World) {
 			w.leftovers = append(w.leftovers, copies)
 		}
 	}
+	for site, served := range last.Served { // It may also hold back the data that an earlier copy cannot verify.
+		for _, s := range served.between(w.Sets[0].From, at-1) {
+			set := &w.Sets[s.Set]
+			copies := keyset.Span{From: max(at, set.ZoneUntil), To: min(at, s.To) + set.TTL}
+			if last.openSites>>site&1 != 0 && copies.From < copies.To &&
+				last.Sites[site].Receives(set.ZoneUntil) > copies.From+w.fastest+harmlessLag {
+				w.leftovers = append(w.leftovers, copies)
+			}
+		}
+	}
+	for site, spans := range last.badData {
+		for _, bad := range spans {
+			if (last.openSites&^w.openSites)>>site&1 != 0 && bad.From < at {
+				w.lastBadData = max(w.lastBadData, min(at, bad.To))
+			}
+		}
+	}
+}
+
+// badDataLeft returns the time in which a behaviour may still remember a retired site's bad data, or get it cached.
+func (w *World) badDataLeft(b *population.Behaviour) keyset.Span {
+	left := keyset.Span{From: w.lasts.From, To: w.lastBadData + b.Profile.BogusTTL}
+	if len(b.Upstreams) > 0 {
+		left.To += w.DataTTL
+	}
+	return left
 }
 
 // during returns the World of a second.

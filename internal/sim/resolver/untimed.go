@@ -221,7 +221,8 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.layouts {
-		if keeperOf == nil || len(w.hazards)+len(w.leftovers) == 0 && w.Phases[len(w.Phases)-1].Stolen == 0 {
+		calm := len(w.hazards)+len(w.leftovers) == 0 && w.lastBadData == keyset.Always
+		if keeperOf == nil || calm && w.Phases[len(w.Phases)-1].Stolen == 0 {
 			continue
 		}
 		if err := c.expectHazardsIn(w, b, cacheAt, keeperOf); err != nil {
@@ -241,6 +242,10 @@ func (c *Account) expectHazardsIn(w *World, b *population.Behaviour, cacheAt Cac
 	way := w.wayThrough(chain)
 	for _, span := range w.leftovers {
 		c.untimed = append(c.untimed, untimedDoubt{Span: span, causes: way.ofBogus(verdict.SetOf(verdict.StaleZSK))})
+	}
+	if left := w.badDataLeft(b); w.lastBadData != keyset.Always && left.From < left.To {
+		causes := way.ofBogus(verdict.SetOf(verdict.BadSignatures))
+		c.untimed = append(c.untimed, untimedDoubt{Span: left, causes: causes})
 	}
 	for at, f := range chain {
 		if f.Retimed != (keyset.Span{}) {

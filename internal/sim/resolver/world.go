@@ -20,6 +20,8 @@ type World struct {
 	// changes holds the first TTL of each layout so far but the first, and leftovers the times for which copies may
 	// last from a site that was in a rift as this one began.
 	changes, leftovers []keyset.Span
+	// lastBadData is when a site that this one retires last served bad RRSIGs of the zone's data, or keyset.Always.
+	lastBadData int64
 	// Served holds what each site serves, and signer the newest set at each time.
 	Served []Served
 	signer Served
