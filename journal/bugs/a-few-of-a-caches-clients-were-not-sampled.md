@@ -16,7 +16,7 @@ It is still a sample, but with a known error. A part that just breaks a limit is
 - Every client at the cache's earliest and latest hour alone would miss a client that needs two things at once, such as a late new key and an early switch.
 - Doubt for whoever has a date near a change of keys would count every drawn outage against the margin.
 
-**Random inputs.** 56 to 200 of 5,000 clients had a random life, behind one cache or two, on twelve seeds. Of 126 such inputs, 16 had both a `go` and a `no-go`. None has now. Four that were a `go` on all twelve no longer are. Three of those are a `no-go` on 14% of 300 seeds. The fourth is on none, and is now `undecided` on five seeds of twelve.
+**Random inputs.** 56 to 200 of 5,000 clients had a random life, behind one cache or two, on twelve seeds. Of 126 such inputs, 16 had both a `go` and a `no-go`. None has now. Four that were a `go` on all twelve no longer are. Three of those are a `no-go` on 14% of 300 seeds. The fourth is on none, and is now `undecided` on five seeds of twelve. The hour there fails 2 to 30 users where 50 may, and the estimate reaches that. With a fifth of the clients, who all stand for themselves, it is a `go`.
 
 **Cost,** in core-seconds, one run each on a crowded machine. Every report is the same.
 
