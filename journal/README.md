@@ -170,6 +170,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
 | [trying-the-third-fixes](trying-the-third-fixes.md) | What broke in the third round of fixes, and what held |
 | [trying-the-fixes-of-sites-and-luck](trying-the-fixes-of-sites-and-luck.md) | What broke in the fixes of sites and of luck |
+| [trying-sites-and-luck-again](trying-sites-and-luck-again.md) | What broke in the fixes that followed those |
 | [splitting-population](splitting-population.md) | How `population` and the run's record were split |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 

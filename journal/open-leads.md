@@ -77,7 +77,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
-- Nobody else has tried [the choice of a cache's witnesses](bugs/a-few-of-a-caches-clients-were-not-sampled.md).
+- Nobody else has tried [the last three fixes of sites and luck](trying-sites-and-luck-again.md). A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - The start-up rule's model has been searched to its end only for three replicas.

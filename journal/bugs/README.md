@@ -9,12 +9,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
 | [a-forwarder-outlasted-its-caches-recovery](a-forwarder-outlasted-its-caches-recovery.md) | A forwarder that had fallen back was sure to fail until its cache recovered |
 | [a-forwarder-that-fell-back-failed-anyway](a-forwarder-that-fell-back-failed-anyway.md) | A forwarder that had fallen back was said to fail whatever was dropped |
+| [a-forwarders-client-failed-anyway](a-forwarders-client-failed-anyway.md) | The client of a forwarder that had fallen back was sure to fail |
 | [a-large-set-was-no-break](a-large-set-was-no-break.md) | Two kinds of break could not put off a sighting |
 | [a-late-cue-cast-a-lost-troupe](a-late-cue-cast-a-lost-troupe.md) | A late copy of a cue could bring a lost troupe back, without the cues since |
 | [a-layout-forgot-the-one-before](a-layout-forgot-the-one-before.md) | The rules forgot the sites as they were before a change |
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
 | [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
+| [a-retired-sites-bad-data-was-forgotten](a-retired-sites-bad-data-was-forgotten.md) | Two more things outlasted a layout |
 | [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
