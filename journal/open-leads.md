@@ -39,7 +39,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Verdicts**
 
-- Over 16,000 resolvers, a phase's `needed` can depend on the plan's end: 245 against 212 in one input. So an amended run can differ from a fresh one in its figures of load. 2c2f673d does that too.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.

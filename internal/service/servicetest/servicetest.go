@@ -51,6 +51,7 @@ type Cluster struct {
 	Store *journal.Store
 	// Obliging has the coordinator compute any run that somebody waits for.
 	Obliging bool
+	obliging sync.Mutex
 
 	// shares holds those of each phase by the inputs that gave them.
 	shares sync.Map
@@ -61,7 +62,12 @@ func New() *Cluster {
 	c := &Cluster{Store: journaltest.New()}
 	c.Local = service.NewLocal(service.Config{
 		Store: c.Store, Compute: Coordinator{c},
-		Survey: func(context.Context) service.Status { return service.Status{} },
+		Survey: func(context.Context) (status service.Status) {
+			if c.Obliging {
+				status.Nodes = []service.Node{{Up: true, Computing: true}}
+			}
+			return status
+		},
 	})
 	return c
 }
@@ -111,8 +117,9 @@ type Coordinator struct{ cluster *Cluster }
 
 // Progress implements service.Compute.
 func (c Coordinator) Progress(ctx context.Context, name string) (_ jobs.Headway, err error) {
-	if c.cluster.Obliging {
-		_, err = c.cluster.compute(ctx, name)
+	if c.cluster.Obliging && c.cluster.obliging.TryLock() { // A second claim would depose the first.
+		defer c.cluster.obliging.Unlock()
+		_, err = c.cluster.compute(context.WithoutCancel(ctx), name) // The caller waits only a moment.
 	}
 	return jobs.Headway{}, err
 }
