@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -43,6 +44,39 @@ end: 2h
 	key, want := baseline("")
 	if other, got := baseline(", dnskey_ttl: 2m"); other == key && got != want {
 		t.Errorf("one key has %d queries and %d", want, got)
+	}
+}
+
+// A sample's figures go by how its tries are cut into series, and that goes by each resolver's class.
+func TestThePlansEndReachesNoFigureOfASample(t *testing.T) {
+	const sample = "groups: [{name: all, count: 17000, software: powerdns, restarts: [{mean_gap: %s}], %s}]"
+	const rest = `
+start: 2030-01-01
+keys: {K1: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+`
+	for name, c := range map[string]populationtest.Case{
+		"clocks drift": {
+			Groups: fmt.Sprintf(sample, "3d", "clock_offset: {uniform: [-1h, 1h]}, clock_drift_ppm: {uniform: [-200, 200]}"),
+			Plan: rest + `end: 40d
+zone: {dnskey_ttl: 6h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+steps: [{id: later, at: 20d}]`,
+		},
+		"most sets get another TTL": {
+			Groups: fmt.Sprintf(sample, "1h", "clock_offset: {uniform: [-20m, 20m]}"),
+			Plan: rest + `end: 6h
+zone: {dnskey_ttl: 2h, signature_validity: 3h, resign_every: 90m, zsk: {algorithm: ED25519}}
+steps: [{id: short, at: 50m, dnskey_ttl: 400s}, {id: later, at: 3h}]`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, people := c.Load(t)
+			longer, last := *p, len(p.Steps)
+			longer.End *= 4
+			want, got := rehearse(t, newJob(p, people, 1)), rehearse(t, newJob(&longer, people, 1))
+			knownIf(t, !cmp.Equal(want.phases[:last], got.phases[:last]), "an earlier phase has other figures")
+		})
 	}
 }
 
