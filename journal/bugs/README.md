@@ -619,6 +619,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-panicked-for-a-renamed-phase](sweep-panicked-for-a-renamed-phase.md) | `sweep --phase` panicked if a variant lacked that phase |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
+| [the-rig-took-a-question-for-a-link](the-rig-took-a-question-for-a-link.md) | The fault rig took a worker's question for its link |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [third-run-found-a-place](third-run-found-a-place.md) | A test's third run found a place of its own |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |

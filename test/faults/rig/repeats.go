@@ -29,12 +29,13 @@ func (n *network) repeating(from, to string, dst io.Writer) io.Writer {
 	return dst
 }
 
-// A repeater takes a worker's link: an HTTP request, and then gob messages.
+// A repeater takes a worker's link: an HTTP request, and then gob messages. Other connections pass as they are.
 type repeater struct {
-	dst      io.Writer
-	copies   func() int
-	pending  []byte
-	upgraded bool
+	dst     io.Writer
+	copies  func() int
+	pending []byte
+	// upgraded is set once the request has gone by, and isLink if it asked for one.
+	upgraded, isLink bool
 }
 
 func (r *repeater) Write(data []byte) (int, error) {
@@ -58,10 +59,14 @@ func (r *repeater) Write(data []byte) (int, error) {
 // next measures the first message, once it is whole.
 func (r *repeater) next() (size int, isResult bool) {
 	if !r.upgraded {
-		if _, rest, whole := bytes.Cut(r.pending, []byte("\r\n\r\n")); whole {
+		if request, rest, whole := bytes.Cut(r.pending, []byte("\r\n\r\n")); whole {
+			r.isLink = bytes.Contains(request, []byte("\r\nUpgrade: "))
 			return len(r.pending) - len(rest), false
 		}
 		return 0, false
+	}
+	if !r.isLink {
+		return len(r.pending), false
 	}
 	length, body := gobNumber(r.pending)
 	if length == 0 || len(body) < length {
