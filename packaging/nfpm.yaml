@@ -32,7 +32,11 @@ contents:
   - {src: internal/importer/host/README.md, dst: /usr/share/doc/rollcall/internal/importer/host/}
   - {src: internal/importer/traffic/README.md, dst: /usr/share/doc/rollcall/internal/importer/traffic/}
   - {src: internal/journal/replica/README.md, dst: /usr/share/doc/rollcall/internal/journal/replica/}
+  - {src: internal/api/README.md, dst: /usr/share/doc/rollcall/internal/api/}
+  - {src: internal/cluster/README.md, dst: /usr/share/doc/rollcall/internal/cluster/}
+  - {src: internal/population/README.md, dst: /usr/share/doc/rollcall/internal/population/}
   - {src: internal/sim/README.md, dst: /usr/share/doc/rollcall/internal/sim/}
+  - {src: internal/sim/resolver/README.md, dst: /usr/share/doc/rollcall/internal/sim/resolver/}
   - {src: internal/study/README.md, dst: /usr/share/doc/rollcall/internal/study/}
   - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
   - {src: internal/lab/storm/README.md, dst: /usr/share/doc/rollcall/internal/lab/storm/}

@@ -1,4 +1,4 @@
-// Package known_test shows the README's known issues on the real program.
+// Package known_test shows known issues on the real program. The README and docs/reference/known-issues.md list them.
 //
 // testdata/open.txt has a line for each: a case, and a pattern for how it fails. The top of the case's check gives
 // the situation, the right answer and the likely cause.
@@ -35,7 +35,7 @@ func TestEachKnownIssueFailsForItsReason(t *testing.T) {
 					return
 				}
 			}
-			t.Errorf("it does not fail with %q; if it is fixed, take it out here and in the README:\n%s", reason, said)
+			t.Errorf("it does not fail with %q; if it is fixed, take it out here and in the manual:\n%s", reason, said)
 		})
 	}
 }

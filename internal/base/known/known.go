@@ -1,4 +1,5 @@
-// Package known marks a test as expected to fail, for a bug that the README lists as a known issue.
+// Package known marks a test as expected to fail, for a bug that the README or
+// docs/reference/known-issues.md lists.
 package known
 
 import (
@@ -7,11 +8,11 @@ import (
 )
 
 // Issue takes what a test found wrong, or nil if the product did right. It fails the test unless that is
-// the expected error, so that a fix cannot go unnoticed and leave the README out of date.
+// the expected error, so that a fix cannot go unnoticed and leave those lists out of date.
 func Issue(tb testing.TB, wrong, expected error) {
 	tb.Helper()
 	if wrong == nil {
-		tb.Error("this known issue no longer shows: make this an ordinary test, and take it out of the README")
+		tb.Error("this known issue no longer shows: make this an ordinary test, and take it off the known issues")
 		return
 	}
 	if !errors.Is(wrong, expected) {
