@@ -111,8 +111,8 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 	}
 	c.learn(x, answers)
 	c.log.Debug("finished an exchange", "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
-		"afresh", cue.Afresh, "took", time.Since(began), "usual", x.usual(), "slowest", x.slowest,
-		"troupes", len(answers), "cue_bytes", len(x.packed), "points", points)
+		"afresh", cue.Afresh, "took", time.Since(began), "half", x.timeOf(0.5), "most", x.timeOf(0.9),
+		"slowest", x.slowest, "troupes", len(answers), "cue_bytes", len(x.packed), "points", points)
 	return answers, nil
 }
 

@@ -2,6 +2,7 @@ package crew
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -60,8 +61,9 @@ func (t *timing) cost(further, usual float64) time.Duration {
 type heat struct {
 	began   time.Time
 	runners map[*hand]*runner
-	// paces holds those of the workers that have finished, and slowest names the last.
+	// paces and times hold those of the workers that have finished, and slowest names the last.
 	paces    []float64
+	times    []time.Duration
 	slowest  string
 	mostLoad float64
 	// casting is set if a troupe is new, and mending if the cue begins afresh though some are not.
@@ -97,8 +99,16 @@ func (h *heat) note(who *hand) {
 	r.awaited--
 	if r.awaited == 0 {
 		r.took, h.slowest = time.Since(h.began), who.Name
-		h.paces = append(h.paces, r.took.Seconds()/r.load)
+		h.paces, h.times = append(h.paces, r.took.Seconds()/r.load), append(h.times, r.took)
 	}
+}
+
+// timeOf returns how long it took until a share of the workers had finished.
+func (h *heat) timeOf(share float64) time.Duration {
+	if len(h.times) == 0 {
+		return 0
+	}
+	return h.times[int(math.Ceil(share*float64(len(h.times))))-1]
 }
 
 func (h *heat) withdraw(who *hand) { delete(h.runners, who) }

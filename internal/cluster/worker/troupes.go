@@ -183,6 +183,7 @@ func (w *Worker) castAndFollow(ctx context.Context, s *seat, cue *troupe.Cue) (*
 	s.cast = true
 	s.troupe.Store(cast)
 	w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
-	w.log.Debug("cast a troupe", "shards", s.Shards.Len(), "took", time.Since(began))
+	w.log.Debug("cast a troupe", "lottery", s.Casting.Lottery.Number, "shards", s.Shards.Len(),
+		"took", time.Since(began))
 	return cast.Follow(ctx, cue)
 }

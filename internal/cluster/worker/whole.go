@@ -22,6 +22,7 @@ func (w *Worker) rehearse(ctx context.Context, assign *link.Assign, attempt *lin
 	w.wholes.Add(1)
 	defer w.wholes.Add(-1)
 	var answer link.Answer
+	began := time.Now()
 	meter := link.Meter{Tell: func(fraction float64) {
 		attempt.Progress().Report(int(fraction * float64(link.Percent.Len())))
 	}}
@@ -34,6 +35,7 @@ func (w *Worker) rehearse(ctx context.Context, assign *link.Assign, attempt *lin
 	})
 	switch {
 	case err == nil:
+		w.log.Debug("computed a whole run", "run", assign.Claim.Run, "took", time.Since(began))
 		w.receive(link.Message{Release: &assign.Inputs})
 	case ctx.Err() != nil || errors.Is(err, dispatch.ErrConflict):
 		return nil, err
