@@ -94,7 +94,9 @@ func describe(stints []stint, whole span) string {
 	var shards, busy, delay float64
 	var u use
 	for _, s := range stints {
-		shards, busy, delay = shards+float64(s.shards), busy+s.busy.Seconds(), delay+s.from.Sub(whole.from).Seconds()
+		shards += float64(s.shards)
+		busy += s.busy.Seconds()
+		delay += s.from.Sub(whole.from).Seconds()
 		u.add(s.useIn(s.span), 1)
 	}
 	n := float64(len(stints))
@@ -103,14 +105,17 @@ func describe(stints []stint, whole span) string {
 }
 
 func (all machines) play(finished entry) phase {
-	p, lasts, exchanges := phase{name: finished.Play, span: finished.span()}, map[string]time.Duration{}, 0
+	p, lasts := phase{name: finished.Play, span: finished.span()}, map[string]time.Duration{}
 	its := func(msg string) func(entry) bool {
 		return func(e entry) bool {
 			return e.Msg == msg && fmt.Sprint("lottery ", e.Lottery) == p.name && p.holds(e.Time)
 		}
 	}
-	for _, e := range all.entries(its("finished an exchange")) {
-		p.half, p.most, p.last, exchanges = p.half+e.Half, p.most+e.Most, p.last+e.Took, exchanges+1
+	exchanges := all.entries(its("finished an exchange"))
+	for _, e := range exchanges {
+		p.half += e.Half
+		p.most += e.Most
+		p.last += e.Took
 		lasts[e.Slowest] += e.Took - e.Half
 	}
 	for _, m := range all {
@@ -119,7 +124,7 @@ func (all machines) play(finished entry) phase {
 			p.add(m.useIn(p.span), 1)
 		}
 	}
-	p.tail = fmt.Sprint(exchanges, " exchanges")
+	p.tail = fmt.Sprint(len(exchanges), " exchanges")
 	names := slices.SortedFunc(maps.Keys(lasts), func(a, b string) int { return cmp.Compare(lasts[b], lasts[a]) })
 	for _, name := range names[:min(len(names), 3)] {
 		p.tail += fmt.Sprintf("; %s was %.2f late", name, lasts[name].Seconds())
