@@ -215,6 +215,15 @@ func (p *Plan) StepIDs() []string {
 	return ids
 }
 
+// CheckPhase accepts the name of one of the plan's phases, or none.
+func (p *Plan) CheckPhase(name string) error {
+	names := append([]string{Baseline}, p.StepIDs()...)
+	if name != "" && !slices.Contains(names, name) {
+		return input.Unknown("step", name, names)
+	}
+	return nil
+}
+
 // KeyNames returns the names of the keys, sorted.
 func (p *Plan) KeyNames() []string { return slices.Sorted(maps.Keys(p.Keys)) }
 

@@ -51,6 +51,7 @@ func Mount(mux *wire.Mux, s service.Service) {
 	mountLargeReads(mux, readers, s)
 	mountWrites(mux, wire.Allow(pki.Operator, pki.Planner).Limit(maxRequestBytes), s)
 	mountSize(mux, wire.Allow(pki.Operator, pki.Planner), s)
+	mountSweep(mux, wire.Allow(pki.Operator, pki.Planner), s)
 	mountBackup(mux, wire.Allow(pki.Operator), s)
 }
 
@@ -108,6 +109,20 @@ func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 // answerRun makes a handler of a question about the run in the path.
 func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire.Handler {
 	return answer(func(r *http.Request) (T, error) { return ask(r.Context(), r.PathValue("run")) })
+}
+
+// answerSearch makes a handler of work that adds runs to a sweep in the sender's name, until that is cancelled.
+func answerSearch[T any](
+	s service.Service, search func(context.Context, service.Service, *http.Request) (T, error),
+) wire.Handler {
+	return answer(func(r *http.Request) (result T, err error) {
+		ctx := service.WithActor(fromSender(r), wire.Caller(r.Context()).Name)
+		err = service.Cancellable(ctx, s, func(ctx context.Context, s service.Service) (err error) {
+			result, err = search(ctx, s, r)
+			return err
+		})
+		return result, err
+	})
 }
 
 func mountWrites(mux *wire.Mux, writers wire.Rule, s service.Service) {

@@ -15,23 +15,14 @@ import (
 
 // mountSize serves the search for the least capacity. It reads only reports, and the workers do its rehearsals.
 func mountSize(mux *wire.Mux, writers wire.Rule, s service.Service) {
-	search := answer(func(r *http.Request) (*remedy.Sizing, error) {
-		if err := checkNoFields(r); err != nil {
-			return nil, err
-		}
-		ctx := service.WithActor(fromSender(r), wire.Caller(r.Context()).Name)
-		var result *remedy.Sizing
-		err := service.Cancellable(ctx, s, func(ctx context.Context, s service.Service) (err error) {
-			result, err = size(ctx, s, r.PathValue("run"))
-			return err
-		})
-		return result, err
-	})
-	handle(mux, "POST /v1/runs/{run}/size", writers, newLine(4, 32<<20).inTurn(search))
+	handle(mux, "POST /v1/runs/{run}/size", writers, newLine(4, 32<<20).inTurn(answerSearch(s, size)))
 }
 
-func size(ctx context.Context, s service.Service, name string) (*remedy.Sizing, error) {
-	run, err := s.Run(ctx, name)
+func size(ctx context.Context, s service.Service, r *http.Request) (*remedy.Sizing, error) {
+	if err := checkNoFields(r); err != nil {
+		return nil, err
+	}
+	run, err := s.Run(ctx, r.PathValue("run"))
 	if err == nil {
 		run, err = service.Shown(ctx, s, run)
 	}

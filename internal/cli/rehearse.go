@@ -14,7 +14,6 @@ import (
 	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
@@ -76,7 +75,7 @@ func (a *app) rehearse(
 	if err != nil {
 		return err
 	}
-	if err := checkPhase(p, request.Through); err != nil {
+	if err := p.CheckPhase(request.Through); err != nil {
 		return err
 	}
 	request.Plan, err = json.Marshal(p)
@@ -128,15 +127,6 @@ func checkOptionalName(run string) error {
 		return nil
 	}
 	return journal.CheckName(run)
-}
-
-// checkPhase accepts the name of one of a plan's phases, or none.
-func checkPhase(p *plan.Plan, name string) error {
-	names := append([]string{plan.Baseline}, p.StepIDs()...)
-	if name != "" && !slices.Contains(names, name) {
-		return input.Unknown("step", name, names)
-	}
-	return nil
 }
 
 // register starts or resumes a run. An operator who gave no name, moved a date and asked

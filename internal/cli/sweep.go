@@ -22,10 +22,9 @@ import (
 type sweepOptions struct {
 	planFile        string
 	populationFiles []string
-	grid            sweep.Grid
+	request         sweep.Request
 	runner          sweep.Runner
 	out             tableOutput
-	screen          bool
 	draws           int
 
 	goal        sweep.Goal
@@ -56,7 +55,7 @@ as +30d, is a shift from the planned one. Repeat an interrupted sweep, and it go
 				if cmd.Flags().Changed("draws") {
 					return fault.BadInputf("a search has no draws").WithFix("leave out --draws or --earliest")
 				}
-				o.grid.MoveLater = o.grid.MoveLater || !cmd.Flags().Changed("move-later")
+				o.request.MoveLater = o.request.MoveLater || !cmd.Flags().Changed("move-later")
 				return a.search(cmd, &o)
 			}
 			for _, flag := range []string{"from", "until", "every", "exhaustive", "write", "name"} {
@@ -77,15 +76,15 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&o.populationFiles, "population", nil, populationHelp)
 	flags.Var(parsed(&o.runner.Seeds, sweep.ParseSeeds).or("1"), "seeds", "the `SEEDS`, such as 1..5 or 1,7,42")
 	flags.AddFlag(&pflag.Flag{Name: "seed", Value: flags.Lookup("seeds").Value, Hidden: true}) // as rehearse spells it
-	flags.Var(repeated(&o.grid.Dates, sweep.ParseAxis), "at", "try these dates for a step: `STEP=VALUES`")
-	flags.Var(repeated(&o.grid.Fields, sweep.ParseAxis), "vary", "try these values for a field: `PATH=VALUES`")
+	flags.Var(repeated(&o.request.Dates, sweep.ParseAxis), "at", "try these dates for a step: `STEP=VALUES`")
+	flags.Var(repeated(&o.request.Fields, sweep.ParseAxis), "vary", "try these values for a field: `PATH=VALUES`")
 	flags.Var(parsed(&o.draws, parseNatural[int]), "draws", "draw all ranges together `N` times, in place of a grid")
-	flags.BoolVar(&o.grid.MoveLater, "move-later", false,
+	flags.BoolVar(&o.request.MoveLater, "move-later", false,
 		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
 	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]), "parallel",
 		"compute at most `N` rehearsals at once (default: as many as the workers have room for)")
-	flags.BoolVar(&o.screen, "screen", false, "play a variant's overload only while it could be a go")
+	flags.BoolVar(&o.request.Screen, "screen", false, "play a variant's overload only while it could be a go")
 	o.out.addFlags(cmd)
 	flags.StringVar(&o.goal.Step, "earliest", "", "search for the earliest date of this `STEP`")
 	flags.StringVar(&o.goal.From, "from", "", "search from this `TIME` (default: as early as the RFCs allow)")
@@ -116,63 +115,35 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	variants, err := o.variants(base, cmd.Flags().Changed("draws"))
+	if cmd.Flags().Changed("draws") {
+		o.request.Draws = &o.draws
+	}
+	variants, err := o.runner.Prepare(base, o.request)
 	if err != nil {
 		return err
 	}
-	for _, variant := range variants {
-		if err := checkPhase(variant.Plan, o.runner.Phase); err != nil {
-			return err
-		}
-	}
-	run := o.runner.Run
-	// Screening is five times as quick where overload is played and most variants are no go. It is off because their
-	// figures then lack that overload. Turn it on to find which are a go. See journal/sweeps.md.
-	if o.screen {
-		run = o.runner.Screen
-	}
-	var outcomes []*sweep.Outcome
+	var table *sweep.Table
 	err = a.withRunner(cmd, o, func(ctx context.Context) (err error) {
-		outcomes, err = run(ctx, variants)
+		table, err = o.runner.Tabulate(ctx, o.request, variants)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	document := map[string]any{"sweep": o.runner.Name, "seeds": o.runner.Seeds, "variants": outcomes}
-	if o.draws > 0 {
-		draws := sweep.SumDraws(outcomes)
-		document["draws"] = draws
-		return a.printSweep(o, outcomes, document, func(s *screen) {
-			a.drawDraws(s, variants[0].Premise(), draws, outcomes, &o.runner)
-		})
-	}
-	return a.printSweep(o, outcomes, document, func(s *screen) {
-		if len(outcomes) == 1 {
+	outcomes := table.Outcomes
+	return a.printSweep(o, outcomes, table, func(s *screen) {
+		switch {
+		case table.Draws != nil:
+			a.drawDraws(s, variants[0].Premise(), *table.Draws, outcomes, &o.runner)
+			return
+		case len(outcomes) == 1:
 			drawSeeds(s, outcomes[0])
-		} else {
+		default:
 			drawOutcomes(s, outcomes, &o.runner)
 		}
 		drawScreened(s, outcomes)
 		a.suggest(s, append(afterSweep(outcomes), try("when you are done with its runs", "delete", o.runner.Name))...)
 	})
-}
-
-// variants returns those of the grid or of its draws, and names their sweep.
-func (o *sweepOptions) variants(base *sweep.Base, drawn bool) ([]*sweep.Variant, error) {
-	switch {
-	case !drawn:
-		o.runner.Name = base.SweepName()
-		return base.Variants(o.grid, len(o.runner.Seeds))
-	case o.screen:
-		return nil, fault.BadInputf("draws count the harm of overload, which a screen leaves out").
-			WithFix("leave out --screen")
-	case o.runner.Phase != "":
-		return nil, fault.BadInputf("a draw is judged by all its phases").WithFix("leave out --phase")
-	}
-	variants, err := base.Draw(o.grid, o.draws, o.runner.Seeds)
-	o.runner.Name = base.DrawsName(variants, o.runner.Seeds)
-	return variants, err
 }
 
 func (a *app) printSweep(o *sweepOptions, outcomes []*sweep.Outcome, document any, view func(*screen)) error {
@@ -202,11 +173,11 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
-	search, err := base.NewSearch(o.goal, o.grid)
+	search, err := base.NewSearch(o.goal, o.request.Grid)
 	if err != nil {
 		return err
 	}
-	if err := checkPhase(search.Plan(), o.runner.Phase); err != nil {
+	if err := search.Plan().CheckPhase(o.runner.Phase); err != nil {
 		return err
 	}
 	o.runner.Name = base.SweepName()

@@ -44,6 +44,20 @@ func (l *Local) readDraft(ctx context.Context, planDocument, populationDocument 
 	})
 }
 
+// PopulationFile names a population that is sent as a string.
+const PopulationFile = "population.yaml"
+
+// ReadDocuments is for a caller that guards its own memory. What a request leaves out is nil.
+func ReadDocuments(
+	ctx context.Context, planDocument, populationDocument Document,
+) (*plan.Plan, *population.Population, error) {
+	d, err := parseDraft(ctx, planDocument, populationDocument)
+	if d.posted == nil && d.manifest != nil {
+		d.posted = &population.Population{Manifest: d.manifest}
+	}
+	return d.plan, d.posted, err
+}
+
 func parseDraft(ctx context.Context, planDocument, populationDocument Document) (d draft, err error) {
 	if present(planDocument) {
 		file, _ := AsFile(planDocument, "plan")
@@ -58,7 +72,7 @@ func parseDraft(ctx context.Context, planDocument, populationDocument Document) 
 	if !present(populationDocument) {
 		return d, nil
 	}
-	file, isFile := AsFile(populationDocument, "population.yaml")
+	file, isFile := AsFile(populationDocument, PopulationFile)
 	if !isFile {
 		if err := memory.Room(ctx, input.DecodedBytes(file.Data)); err != nil {
 			return d, err

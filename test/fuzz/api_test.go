@@ -28,6 +28,11 @@ func FuzzRequest(f *testing.F) {
 		another, service.AmendRequest{Plan: run.Plan, Population: run.Population},
 		service.BranchRequest{Name: "b", At: "publish", Plan: run.Plan}, service.StepRequest{Step: "switch", Note: "n"},
 		map[string]any{"hashes": []string{strings.Repeat("0", 64)}},
+		map[string]any{
+			"plan": servicetest.Plan + "limits: {users_failing: 20%}", "population": run.Population, "draws": 3,
+			"seeds": []int{1, 2}, "at": []string{"switch=-9d..+9d"}, "vary": []string{"groups.stuck.count=1..20"},
+		},
+		map[string]any{"totals": "date,key,unit,with,of\n2027-04-05,K2,users,7,10\n"},
 	} {
 		f.Add(string(must.Have(json.Marshal(request))), false)
 	}
@@ -38,10 +43,10 @@ func FuzzRequest(f *testing.F) {
 		bounded(t)
 		ctx := wire.WithCaller(service.WithActor(t.Context(), "ann"), pki.Peer{Name: "ann", Role: pki.Operator})
 		cluster, mux := servicetest.New(), wire.NewMux()
-		cluster.Obliging = true
+		cluster.Follow(t)
 		api.Mount(mux, cluster)
 		api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, cluster.Coordinator()))
-		must.Have(cluster.Rehearse(ctx, run))
+		must.Have(service.Await(ctx, cluster, must.Have(cluster.Rehearse(ctx, run)), service.Wait{}))
 		for _, pattern := range slices.Sorted(slices.Values(mux.Patterns())) {
 			path, isPost := strings.CutPrefix(strings.NewReplacer("{run}", "r", "{id}", "x").Replace(pattern), "POST ")
 			if !isPost || strings.HasSuffix(path, "/deletion") { // That would leave nothing for the later routes.

@@ -49,9 +49,6 @@ func Text(text string) service.Document {
 type Cluster struct {
 	*service.Local
 	Store *journal.Store
-	// Obliging has the coordinator compute any run that somebody waits for.
-	Obliging bool
-	obliging sync.Mutex
 
 	// shares holds those of each phase by the inputs that gave them.
 	shares sync.Map
@@ -62,12 +59,7 @@ func New() *Cluster {
 	c := &Cluster{Store: journaltest.New()}
 	c.Local = service.NewLocal(service.Config{
 		Store: c.Store, Compute: Coordinator{c},
-		Survey: func(context.Context) (status service.Status) {
-			if c.Obliging {
-				status.Nodes = []service.Node{{Up: true, Computing: true}}
-			}
-			return status
-		},
+		Survey: func(context.Context) service.Status { return service.Status{} },
 	})
 	return c
 }
@@ -80,6 +72,22 @@ func (c *Cluster) Compute(t testing.TB, name string) journal.Run {
 		t.Fatalf("computing %s: %v", name, err)
 	}
 	return run
+}
+
+// Follow computes every run that comes to await a report, one after another, until the test ends.
+func (c *Cluster) Follow(t testing.TB) {
+	var following sync.WaitGroup
+	t.Cleanup(following.Wait)
+	following.Go(func() {
+		var changes journal.Changes
+		for ctx := t.Context(); ctx.Err() == nil; changes, _ = c.Store.Changes(ctx, changes.Version) {
+			for _, run := range changes.Runs {
+				if run.Pending() {
+					_, _ = c.compute(ctx, run.Name) // A write that overtakes it is among the next changes.
+				}
+			}
+		}
+	})
 }
 
 func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error) {
@@ -116,12 +124,8 @@ func (c *Cluster) Coordinator() Coordinator { return Coordinator{c} }
 type Coordinator struct{ cluster *Cluster }
 
 // Progress implements service.Compute.
-func (c Coordinator) Progress(ctx context.Context, name string) (_ jobs.Headway, err error) {
-	if c.cluster.Obliging && c.cluster.obliging.TryLock() { // A second claim would depose the first.
-		defer c.cluster.obliging.Unlock()
-		_, err = c.cluster.compute(context.WithoutCancel(ctx), name) // The caller waits only a moment.
-	}
-	return jobs.Headway{}, err
+func (Coordinator) Progress(context.Context, string) (jobs.Headway, error) {
+	return jobs.Headway{}, nil
 }
 
 // Discard implements service.Compute.

@@ -144,8 +144,8 @@ type Draws struct {
 	Mildest *Outcome `json:"mildest_without_go,omitempty"`
 }
 
-// SumDraws takes an outcome for each variant.
-func SumDraws(outcomes []*Outcome) (d Draws) {
+// sumDraws takes an outcome for each variant.
+func sumDraws(outcomes []*Outcome) (d Draws) {
 	var users []int64
 	excess := func(o *Outcome) int64 { return o.UsersAtLimit.Max - *o.UsersAllowed }
 	for _, o := range outcomes {

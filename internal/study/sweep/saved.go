@@ -13,9 +13,8 @@ func BaseOf(p *plan.Plan, m *population.Manifest, performed int) (*Base, error) 
 	if err != nil {
 		return nil, err
 	}
-	b := &Base{Hash: p.Hash(), populations: map[string]*population.Population{describe(nil): {Manifest: m}}}
+	b, err := newBase(p, text, &population.Population{Manifest: m})
 	b.saved, b.performed = p, performed
-	b.plan, err = load(text)
 	return b, err
 }
 

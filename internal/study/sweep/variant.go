@@ -1,16 +1,10 @@
 package sweep
 
 import (
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v4"
-
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
@@ -35,75 +29,6 @@ type Variant struct {
 	drawn          int
 }
 
-// Base is the operator's files, from which variants are made.
-type Base struct {
-	// Hash is that of the plan as it was given.
-	Hash string
-
-	plan    *yaml.Node
-	sources []population.Source
-	// saved is nil unless the plan is a run's.
-	saved     *plan.Plan
-	performed int
-	// populations holds each variant of the population by its settings, since an inventory is slow to read.
-	populations map[string]*population.Population
-}
-
-// ReadBase reads a plan and a population, and checks them as they are.
-func ReadBase(planFile string, populationFiles []string) (*Base, error) {
-	p, err := plan.Read(planFile)
-	if err != nil {
-		return nil, err
-	}
-	resolvers, err := population.Read(populationFiles...)
-	if err != nil {
-		return nil, err
-	}
-	if err := resolvers.Check(p); err != nil {
-		return nil, err
-	}
-	b := &Base{Hash: p.Hash(), populations: map[string]*population.Population{describe(nil): resolvers}}
-	for _, file := range resolvers.Sources() {
-		b.sources = append(b.sources, population.Source{Name: file})
-	}
-	b.plan, err = loadFile(planFile)
-	if err != nil {
-		return nil, err
-	}
-	return b, inlineKeys(b.plan, p)
-}
-
-// SweepName names the sweep to which every variant of these files belongs.
-func (b *Base) SweepName() string {
-	inputs := sha256.Sum256(fmt.Append(nil, b.Hash, b.populations[describe(nil)].Manifest.Hash()))
-	return fmt.Sprintf("sweep-%x", inputs[:3])
-}
-
-func loadFile(path string) (*yaml.Node, error) {
-	data, err := input.ReadFile(path, input.MaxFileBytes)
-	if err != nil {
-		return nil, err
-	}
-	return load(data)
-}
-
-// inlineKeys replaces the names of key files by the keys, so that a variant can be saved in any folder.
-func inlineKeys(root *yaml.Node, p *plan.Plan) error {
-	data, err := json.Marshal(p)
-	if err != nil {
-		return err
-	}
-	canonical, err := load(data)
-	if err != nil {
-		return err
-	}
-	namesFile := func(key *yaml.Node) bool { return field(key, "file") != nil }
-	if keys := field(root, "keys"); slices.ContainsFunc(keys.Content, namesFile) {
-		keys.Content = field(canonical, "keys").Content
-	}
-	return nil
-}
-
 // Grid says which variants to make: one for each combination of values.
 type Grid struct {
 	// Dates moves steps. A value is a time as in a plan, or a shift such as +30d.
@@ -116,6 +41,9 @@ type Grid struct {
 
 // Variants makes and checks every variant of a grid, to be rehearsed with the given number of seeds.
 func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
+	if seeds > MaxRehearsals {
+		return nil, tooMany()
+	}
 	combinations := [][]Setting{{}}
 	for _, axis := range slices.Concat(grid.Dates, grid.Fields) {
 		if axis.Values == nil || len(combinations)*len(axis.Values)*seeds > MaxRehearsals {
@@ -142,6 +70,11 @@ func (b *Base) Variants(grid Grid, seeds int) ([]*Variant, error) {
 
 // variantOf takes a setting for each of a grid's axes.
 func (b *Base) variantOf(grid Grid, settings []Setting) (*Variant, error) {
+	if b.room != nil {
+		if err := b.room(); err != nil {
+			return nil, err
+		}
+	}
 	for i, s := range settings {
 		if slices.ContainsFunc(settings[:i], func(other Setting) bool { return other.Name == s.Name }) {
 			return nil, fault.BadInputf("%s is varied twice", s.Name).WithFix("list all its values in one place")

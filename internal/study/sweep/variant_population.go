@@ -8,6 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
@@ -28,15 +29,29 @@ func (b *Base) population(settings []Setting, p *plan.Plan) (*population.Populat
 	return resolvers, resolvers.Check(p)
 }
 
+func isYAML(file string) bool {
+	return slices.Contains([]string{".yaml", ".yml", ".json"}, strings.ToLower(filepath.Ext(file)))
+}
+
+func loadSource(source population.Source) (_ *yaml.Node, err error) {
+	if source.Data == nil {
+		source.Data, err = input.ReadFile(source.Name, input.MaxFileBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return load(source.Data)
+}
+
 // editPopulation makes settings in the files of groups as if they were one, so that a position counts through all.
 func editPopulation(sources []population.Source, settings []Setting) error {
 	roots := make([]*yaml.Node, len(sources))
 	for i, source := range sources {
-		if !slices.Contains([]string{".yaml", ".yml", ".json"}, strings.ToLower(filepath.Ext(source.Name))) {
+		if !isYAML(source.Name) {
 			continue
 		}
 		var err error
-		roots[i], err = loadFile(source.Name)
+		roots[i], err = loadSource(source)
 		if err != nil {
 			return err
 		}
