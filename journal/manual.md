@@ -41,3 +41,32 @@ It did not start the systemd units or upgrade a cluster, and read the console on
 | The trace skipped `conclude`, `blameUntrusted`, `Record` and `Store.promote`, and the play had no way into the code. | Naming them, and a trace of one exchange |
 | `software: unbound 1.19.3` was answered with "did you mean unbound-1.17", which behaves otherwise. | Listing the program's profiles |
 | The package had the released version's number, and three dead links. | A new number, and no links to files that it lacks |
+
+## Ten questions
+
+A model that had seen neither the code nor the design answered ten questions from the README and `docs/` of 21e56846. It read the concepts, four guides and most of the reference straight through, so it says little about how quickly a page is found. It then tried each answer on that commit's program, with small inputs.
+
+| Question | Its answer from the manual | On the program |
+|---|---|---|
+| 1. May `revoke` be saved if a later forecast is `undecided`? | Yes, with a reason. Easy to find. | Right |
+| 2. Which of four amendments need a reason? | A looser limit and another group do, and a scan and a moved date do not. Easy. | Right |
+| 3. What removes a lag? | Only a later log of half the size, observations, or a corrected tag. The rule was in the guide to `watch`, the gate's page said that no amendment lifts a lag, and `inconclusive` was not defined. | Right. An amendment that brings observations does lift the lag of named resolvers. The corrected tag was not tried. |
+| 4. Does a reason or an approval open the gate while resolvers are `not-computed`? | No. Easy. | Right, with the only worker paused. The approval itself is refused. |
+| 5. A scan contradicts a promise. | The key is missing from the scan on, and the owner is `contradicted`. For the days between promise and scan it guessed `unknown`. | **Partly wrong.** The resolver fails on those days too. |
+| 6. An Unbound without its anchor file | It is `unknown` in every phase, which was a guess. So are its clients, unless they fail by themselves. | Right. But the guide's advice to give the field in `--owners` does nothing in this case. |
+| 7. Seen without the key before the switch, and with it after | It validates if RFC 5011 explains the key, and is otherwise `unknown`. The page of rules said `unknown` without that exception. | Right, and the page of rules was wrong. |
+| 8. Why did the play end? | The run could be no `go`, and the budget was spent. Start a new run with `--play-all`. Easy. | Right |
+| 9. Which queries are dropped at twice the capacity? | A random half, and a thin `go` is played again with other drops. Easy. | Right for the drops. A `go` on a lucky draw of drops was not sought. |
+| 10. `fails` and `trusting` after the play's end | `fails` is a lower bound. Nothing was said of `trusting`, and it inferred the same from a line on `explain`. | Right, but **not from the manual**. Of 5,000 Unbounds that might have learned the new key, none counted as trusting it. |
+
+So eight answers were right and stood in the manual, one was partly wrong, and one was an inference. Each gap is now closed on the page where it looked first.
+
+**Also tried.** The worked examples on margins, luck, timers, the hold-down at the switch, the CD bit, capacity and `size`, connections, turns, lags that add up, a pause of validation, slipped promises, retractions and the stolen key all held. Three things were not in the manual:
+
+- A checkpoint, which it recommends for ending a doubt, is not routine.
+- An amendment may add a site. The plan's page said so, but the journal's list of what may differ did not.
+- Of two imports with one date, an opaque one gives way to one that was understood. So a host that an update of 2c2f673d brought goes on validating if it is imported again under its old date, although the new import doubts it. A later date, or a retraction of the old rows, makes it `unknown`.
+
+**What moved.** The rules for crews, faults, sweeps and the review of saved logs went to `internal/cluster/README.md`, and each program's habits as a cache or forwarder to the resolver's notes. The needless refusals got a page, which says what an operator sees and what to do.
+
+**The count hardly fell.** The moves took out about 1,400 words, and the new page, the answers and their examples put about as many back. Little was said twice: most repeats are one sentence and a link. What remains is mostly fields, formats and rules that decide a verdict.
