@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -18,7 +19,7 @@ type model struct {
 }
 
 func newModel(timeline *keyset.Timeline) *model {
-	return &model{fastforward.NewRoot(resolver.NewWorld(timeline)), load.Alone(timeline)}
+	return &model{fastforward.NewRoot(root.NewWorld(timeline)), load.Alone(timeline)}
 }
 
 // predict returns the model's records for the last link, and the times in which it fails.

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -194,7 +195,7 @@ func TestReplayedResolversAreServedAtCapacityOnAverage(t *testing.T) {
 func answersBySecond(r rehearsal) []float64 {
 	end := r.Timeline().End
 	answers := make([]float64, end)
-	around := resolver.Surroundings{World: resolver.NewWorld(r.Roster().Timeline()), Shares: r.shares()}
+	around := resolver.Surroundings{World: root.NewWorld(r.Roster().Timeline()), Shares: r.shares()}
 	var drawn population.Resolver
 	var alone resolver.Resolver
 	for i := range r.Shards() {

@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -23,7 +23,7 @@ func TestNobodyUsesTCPWhileItIsTakenToBeIdle(t *testing.T) {
 	for seed := range *cases {
 		p, people := populationtest.Brief(seed, 4+int(seed%8)).Load(t)
 		roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
-		root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+		root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 		schedule := load.NewSchedule(root.Timeline)
 		scene := &fastforward.Scene{Root: root, Shares: Shares(root.Timeline), Until: root.End, Cache: roster.Cache}
 		taker := NewTaker(&fastforward.Player{Scene: scene}, Sample{Resolvers: roster.Len()})

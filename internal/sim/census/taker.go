@@ -150,7 +150,7 @@ func loudness(b *population.Behaviour) int64 {
 // automaton has. If that lacks room, which depends on who came first, the behaviour is therefore played with another.
 func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	scene, w := t.player.Scene, t.weigh(b)
-	relays, loads, err := scene.WayToRoot(b, scene.Shares.Lottery, scene.Cache)
+	relays, loads, err := resolver.WayToRoot(scene.World, b, scene.Shares.Lottery, scene.Cache)
 	if err != nil || !loads || w.floods == 0 {
 		return err
 	}

@@ -37,7 +37,7 @@ func (d denialUsers) add(j *Job, shard *population.Shard, times int64) (err erro
 	var paths []resolver.DenialPath
 	for i := 0; err == nil && i < shard.Len(); i++ {
 		shard.Draw(i, &drawn)
-		paths, err = j.root.AppendDenialPaths(paths[:0], &drawn, j.roster.Cache)
+		paths, err = resolver.AppendDenialPaths(j.root.World, paths[:0], &drawn, j.roster.Cache)
 		for _, path := range paths {
 			d[path] += times * drawn.Users
 		}
@@ -95,7 +95,7 @@ func (r *Rehearsal) addDenials(ctx context.Context, c *census.Census) error {
 			fits = min(fits, site.MaxReply)
 		}
 	}
-	if j.root.LargestDenial()+keyset.CookieBytes <= fits {
+	if j.root.LargestDenial+keyset.CookieBytes <= fits {
 		return nil
 	}
 	users, err := r.denialUsers(ctx)

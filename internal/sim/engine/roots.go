@@ -8,7 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/fastforward"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -31,7 +31,7 @@ func rootFor(p *plan.Plan, timeline *keyset.Timeline) *fastforward.Root {
 	maps.DeleteFunc(roots.byPlan, func(_ string, root weak.Pointer[fastforward.Root]) bool {
 		return root.Value() == nil
 	})
-	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	root := fastforward.NewRoot(root.NewWorld(timeline))
 	root.Enlarge(memory.Budget() / 16)
 	roots.byPlan[hash] = weak.Make(root)
 	return root

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -25,7 +26,7 @@ func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
 		timeline := must.Have(keyset.Build(p))
 		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 		sceneWith := func(room int64) *fastforward.Scene {
-			root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+			root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 			root.LearnAtOnce()
 			root.LimitTo(room)
 			return &fastforward.Scene{

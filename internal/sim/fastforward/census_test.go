@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -44,7 +44,7 @@ func sample(planText, groups string, change func(root *fastforward.Root, order [
 	p := must.Have(plan.Parse("plan.yaml", []byte(planText)))
 	people := must.Have(population.Parse("population.yaml", []byte(groups)))
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), 1))
-	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+	root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 	sheets := census.Sheets{Schedule: load.NewSchedule(root.Timeline), Sample: census.Sample{Resolvers: roster.Len()}}
 	scene := &fastforward.Scene{Root: root, Shares: census.Shares(root.Timeline), Until: root.End, Cache: roster.Cache}
 	taker, order := census.NewTaker(&fastforward.Player{Scene: scene}, sheets.Sample), make([]int, roster.Shards())

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -27,7 +28,7 @@ type passages struct {
 
 // An errandIn has the World too, since the same errand may meet other sites in another layout.
 type errandIn struct {
-	*resolver.World
+	*root.World
 	resolver.Errand
 }
 

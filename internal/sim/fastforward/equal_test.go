@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -164,7 +165,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
 
-	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+	root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 	if seed%7 != 0 { // In the others, a class begins to learn while its members are being played, if it ever does.
 		root.LearnAtOnce()
 	}

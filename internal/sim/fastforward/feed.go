@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
 // feed is the key sets that a root site or a shared cache hands out.
 type feed struct {
-	stretches []resolver.Stretch
+	stretches []root.Stretch
 	outlooks  []outlook
 }
 
@@ -28,21 +29,21 @@ var noValues = ranges(slices.Repeat([]resolver.Range{{Least: math.MaxInt64, Most
 
 // lookAhead fills in the outlooks, for those who read before an end.
 // A run ends with the service in which it is handed out.
-func (f *feed) lookAhead(w *resolver.World, end int64, service func(stretch int) *resolver.UpstreamState) {
+func (f *feed) lookAhead(w *root.World, end int64, service func(stretch int) *resolver.UpstreamState) {
 	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
 	var later *resolver.UpstreamState
 	for i := len(f.stretches) - 1; i >= 0; i-- {
 		s, o := &f.stretches[i], &f.outlooks[i]
 		serves := service(i)
 		// A cache may miss a short run of other keys. The same keys after that have another past, by which blame goes.
-		if serves == later && s.Set != resolver.NoSet && s.To < end &&
+		if serves == later && s.Set != root.NoSet && s.To < end &&
 			w.FirstLike(f.stretches[i+1].Set) == w.FirstLike(s.Set) {
 			*o = f.outlooks[i+1]
 		} else {
 			*o = outlook{s.To, noValues}
 		}
 		read := keyset.Span{From: max(s.From, w.Sets[0].From), To: min(s.To, end)}
-		if s.Set != resolver.NoSet {
+		if s.Set != root.NoSet {
 			o.include(&w.Sets[s.Set], read)
 		}
 		for set := range serves.Offers.Sets {
@@ -61,7 +62,7 @@ func (o *outlook) include(set *keyset.KeySet, read keyset.Span) {
 
 // alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and
 // with measures in the consulted ranges. So must any that it offers beside those.
-func (f *feed) alikeUntil(w *resolver.World, stretch int, offers *resolver.Offers, now int64, c *ranges) int64 {
+func (f *feed) alikeUntil(w *root.World, stretch int, offers *resolver.Offers, now int64, c *ranges) int64 {
 	o := &f.outlooks[stretch]
 	if o.within(c) {
 		return o.until
@@ -70,7 +71,7 @@ func (f *feed) alikeUntil(w *resolver.World, stretch int, offers *resolver.Offer
 	for set := range offers.Sets {
 		run.To = withinUntil(&w.Sets[set], run, c)
 	}
-	for ; run.From < run.To && f.stretches[stretch].Set != resolver.NoSet; stretch++ {
+	for ; run.From < run.To && f.stretches[stretch].Set != root.NoSet; stretch++ {
 		s := &f.stretches[stretch]
 		run.From = withinUntil(&w.Sets[s.Set], keyset.Span{From: run.From, To: min(s.To, run.To)}, c)
 		if run.From < s.To {

@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -27,12 +28,12 @@ steps:
 // An edge that was learned for the later keys would otherwise be filed under the earlier ones.
 func TestAnOutlookEndsWhereACacheHasMissedOtherKeys(t *testing.T) {
 	const hour, renewed = 3600, 30 * 3600
-	w := resolver.NewWorld(must.Have(keyset.Build(must.Have(plan.Parse("plan.yaml", []byte(withdrawnAgain))))))
+	w := root.NewWorld(must.Have(keyset.Build(must.Have(plan.Parse("plan.yaml", []byte(withdrawnAgain))))))
 	before, after := int32(w.SetAt(hour)), int32(w.SetAt(renewed))
 	if !w.Sets[before].SameKeys(&w.Sets[after]) {
 		t.Fatal("the plan should return to its first keys")
 	}
-	f := feed{stretches: []resolver.Stretch{
+	f := feed{stretches: []root.Stretch{
 		{Span: keyset.Span{From: 0, To: renewed}, Set: before},
 		{Span: keyset.Span{From: renewed, To: keyset.Never}, Set: after},
 	}}

@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -41,10 +42,10 @@ func (h *history) Renewal() resolver.Renewal { return h.renewal }
 func (h *history) Silences() resolver.Silences { return h.silences }
 
 // newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
-func newHistory(w *resolver.World) *history {
+func newHistory(w *root.World) *history {
 	const mostSets, spare = 256, 16
 	h := &history{serviceIn: make([]int32, 0, min(len(w.Sets), mostSets)+spare)}
-	h.stretches = make([]resolver.Stretch, 0, cap(h.serviceIn))
+	h.stretches = make([]root.Stretch, 0, cap(h.serviceIn))
 	return h
 }
 
@@ -71,7 +72,7 @@ func (h *history) note(now int64, offer *resolver.UpstreamAnswer) {
 		h.begin(now, offer.Set, offer.UpstreamState)
 	}
 	if last := len(h.rhythms) - 1; last < 0 ||
-		offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
+		offer.Set != root.NoSet && offer.Expires != h.rhythms[last].expires(now) {
 		h.renew(rhythm{first: now, life: offer.Expires - now})
 	}
 }
@@ -86,7 +87,7 @@ func (h *history) begin(now int64, set int32, service resolver.UpstreamState) {
 			h.services, h.notices = append(h.services, service), append(h.notices, now)
 		}
 	}
-	h.stretches = append(h.stretches, resolver.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: set})
+	h.stretches = append(h.stretches, root.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: set})
 	h.serviceIn = append(h.serviceIn, int32(len(h.services)-1))
 }
 
@@ -96,7 +97,7 @@ func (h *history) mirror(site *feed, renewals rhythm) (set int32) {
 	for now := renewals.first; now <= renewals.last(); {
 		at = gallop(at, len(site.stretches), func(i int) bool { return site.stretches[i].From <= now })
 		set = site.stretches[at].Set
-		if last := len(h.stretches) - 1; h.stretches[last].Set != set && h.stretches[last].Set != resolver.NoSet {
+		if last := len(h.stretches) - 1; h.stretches[last].Set != set && h.stretches[last].Set != root.NoSet {
 			h.begin(now, set, h.service(last))
 		}
 		lasts := min(site.stretches[at].To-1, renewals.last()) - now
@@ -193,7 +194,7 @@ func (r *reader) Answer(now int64, offer *resolver.UpstreamAnswer) {
 	r.seek(now)
 	offer.UpstreamState = r.services[r.serviceIn[r.stretch]]
 	offer.Set, offer.Expires = r.stretches[r.stretch].Set, 0
-	if offer.Set != resolver.NoSet {
+	if offer.Set != root.NoSet {
 		offer.Expires = r.expires(now)
 	}
 }
@@ -212,7 +213,7 @@ func (r *reader) viewAt(now int64) *viewed {
 }
 
 // withinUntil returns until when the cache keeps its view, with sets whose measures are within some ranges.
-func (r *reader) withinUntil(w *resolver.World, now int64, wanted *ranges) int64 {
+func (r *reader) withinUntil(w *root.World, now int64, wanted *ranges) int64 {
 	if v := r.viewAt(now); v.within(wanted) {
 		return v.until
 	}

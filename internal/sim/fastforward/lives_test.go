@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -77,7 +78,7 @@ func tellLives(t *testing.T, planText, people string) (single, exact, rough coun
 	p := must.Have(plan.Parse("plan.yaml", []byte(planText)))
 	pop := must.Have(population.Parse("population.yaml", []byte(people)))
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
-	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+	root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 	root.LearnAtOnce()
 	scene := &fastforward.Scene{Root: root, Shares: load.Alone(root.Timeline), Until: root.End}
 	for _, c := range []*counter{&single, &exact, &rough} {

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -30,7 +31,7 @@ func TestAResolverThatIsMadeAgainFromItsRunnerSendsTheSame(t *testing.T) {
 		}
 		p, people := c.Load(t)
 		roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
-		root, random := fastforward.NewRoot(resolver.NewWorld(roster.Timeline())), rand.New(rand.NewPCG(seed, 44))
+		root, random := fastforward.NewRoot(root.NewWorld(roster.Timeline())), rand.New(rand.NewPCG(seed, 44))
 		root.LearnAtOnce()
 		scene := &fastforward.Scene{Root: root, Shares: anyShares(root, random), Until: root.End, Cache: roster.Cache}
 		byRules := &fastforward.Player{Scene: scene, Watch: func(int64, *resolver.Resolver) {}}

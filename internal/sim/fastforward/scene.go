@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -16,13 +17,13 @@ import (
 // Root is a world, with the outlook of each site and what has been learned of its resolvers.
 // It is safe for concurrent use.
 type Root struct {
-	*resolver.World
+	*root.World
 	sites     []feed
 	automaton *automaton
 }
 
 // NewRoot indexes a world.
-func NewRoot(w *resolver.World) *Root {
+func NewRoot(w *root.World) *Root {
 	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
 	plain := new(resolver.UpstreamState)
 	for i, served := range w.Served {

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -21,7 +22,7 @@ func TestARunnerOfAShortenedRunKnowsItsLastFetch(t *testing.T) {
 	people := must.Have(population.Parse("population.yaml", []byte(
 		"groups: [{name: g, count: 200, software: knot, max_ttl: 50m, restarts: [{mean_gap: 2d}]}]")))
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), 1))
-	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+	root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 	root.LearnAtOnce()
 	player := fastforward.Player{
 		Scene: &fastforward.Scene{Root: root, Shares: census.Shares(root.Timeline), Until: root.End, Cache: roster.Cache},

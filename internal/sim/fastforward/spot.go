@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -53,7 +54,7 @@ func (p *Player) prepareSpotCheck(s *spotCheck, made *proof, now int64) bool {
 }
 
 // holdsUntil returns until when the proof holds for each fetch of a series. It looks no further than a horizon.
-func (s *spotCheck) holdsUntil(w *resolver.World, first, period, horizon int64) int64 {
+func (s *spotCheck) holdsUntil(w *root.World, first, period, horizon int64) int64 {
 	if period != s.period || s.next < first || (s.next-first)%period != 0 {
 		s.period, s.next = period, first
 	}
@@ -68,7 +69,7 @@ func (s *spotCheck) holdsUntil(w *resolver.World, first, period, horizon int64) 
 }
 
 // firstUnlike returns the first second of a series in which a measure is out of its range, or else the series' end.
-func (f feedAt) firstUnlike(w *resolver.World, series keyset.Span, period int64, wanted *ranges) int64 {
+func (f feedAt) firstUnlike(w *root.World, series keyset.Span, period int64, wanted *ranges) int64 {
 	stretches, at := f.stretches, f.stretch
 	if f.outlooks[at].within(wanted) {
 		return series.To

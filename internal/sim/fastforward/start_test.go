@@ -13,7 +13,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/reference"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -39,7 +39,7 @@ func TestStartingAtTheFirstDateChangesNothing(t *testing.T) {
 		p, pop := c.Load(t)
 		timeline := must.Have(keyset.Build(p))
 		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
-		root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+		root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 		if root.FirstDate <= root.Origin || root.FirstDate >= root.End {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -44,7 +45,7 @@ func TestAWindowTellsWhatAWatchSees(t *testing.T) {
 		p, pop := populationtest.Watched(seed, 24).Recent().Load(t)
 		timeline := must.Have(keyset.Build(p))
 		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
-		root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+		root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 		root.LearnAtOnce()
 		shares := must.Have(reference.Rehearse(t.Context(), timeline, roster)).Shares
 		scene := &fastforward.Scene{Root: root, Shares: shares, Until: root.End, Cache: roster.Cache}

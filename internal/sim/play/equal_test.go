@@ -24,6 +24,7 @@ import (
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -37,7 +38,7 @@ var (
 
 func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Config {
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
-	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+	root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 	return troupe.Config{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End}
 }
 

@@ -75,7 +75,7 @@ func (s *scheduler) start(roster *population.Roster) error {
 		}
 		a.Start(&around, r.Key, b)
 		if lottery.Counts(at.behaviour, len(r.Behaviours)) {
-			relays, err := s.world.RelaysOf(b.Upstreams, roster.Cache)
+			relays, err := resolver.RelaysOf(s.world, b.Upstreams, roster.Cache)
 			if err != nil {
 				return err
 			}

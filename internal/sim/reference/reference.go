@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -44,8 +45,8 @@ func RehearseUnder(ctx context.Context, t *keyset.Timeline, r *population.Roster
 func hold(
 	ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery, terms load.Terms,
 ) (*Outcome, error) {
-	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
-	s.root = newRoot(s.world.Timeline, roster.Len(), lottery, terms)
+	s := scheduler{world: root.NewWorld(roster.Timeline())}
+	s.root = newRootSites(s.world.Timeline, roster.Len(), lottery, terms)
 	return s.finish(ctx, t, roster)
 }
 
@@ -71,8 +72,8 @@ func (s *scheduler) finish(ctx context.Context, t *keyset.Timeline, roster *popu
 }
 
 type scheduler struct {
-	world    *resolver.World
-	root     *root
+	world    *root.World
+	root     *rootSites
 	queue    queue
 	accounts [][]resolver.Account
 	events   int64

@@ -9,8 +9,8 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// root is the sites, and all that is on its way to them.
-type root struct {
+// rootSites is the root's sites, and all that is on its way to them.
+type rootSites struct {
 	shares *load.Shares
 	// free is the schedule of its lotteries.
 	free  *load.Schedule
@@ -41,8 +41,8 @@ type arrivals struct {
 	wires []*wire
 }
 
-func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery, terms load.Terms) *root {
-	r := &root{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
+func newRootSites(t *keyset.Timeline, resolvers int, lottery load.Lottery, terms load.Terms) *rootSites {
+	r := &rootSites{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
 	r.shares.Lottery, r.shares.Crowds = lottery, terms.Crowds
 	r.free = r.shares.Under(terms)
 	from := terms.AmpleUntil
@@ -60,13 +60,13 @@ func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery, terms load
 	return r
 }
 
-func (r *root) addUnknown(rate load.Rate) {
+func (r *rootSites) addUnknown(rate load.Rate) {
 	for i := range r.sites {
 		r.sites[i].offered.Floods[load.OverBoth-1] += rate
 	}
 }
 
-func (r *root) at(second int64) *arrivals {
+func (r *rootSites) at(second int64) *arrivals {
 	if r.agenda[second] == nil {
 		r.agenda[second] = new(arrivals)
 		heap.Push(&r.seconds, second)
@@ -75,7 +75,7 @@ func (r *root) at(second int64) *arrivals {
 }
 
 // next returns the first second of the agenda.
-func (r *root) next() int64 {
+func (r *rootSites) next() int64 {
 	if len(r.seconds) == 0 {
 		return keyset.Never
 	}
@@ -83,7 +83,7 @@ func (r *root) next() int64 {
 }
 
 // begin takes up what the agenda has for a second.
-func (r *root) begin(now int64) {
+func (r *rootSites) begin(now int64) {
 	r.now = now
 	if r.next() != now {
 		return
@@ -104,26 +104,26 @@ func (r *root) begin(now int64) {
 	delete(r.agenda, heap.Pop(&r.seconds).(int64))
 }
 
-func (r *root) expect(t load.Tries) { r.sites[t.Site].expected[t.Way-1] += load.Rate(t.Weight) }
+func (r *rootSites) expect(t load.Tries) { r.sites[t.Site].expected[t.Way-1] += load.Rate(t.Weight) }
 
-func (r *root) receive(t load.Tries) {
+func (r *rootSites) receive(t load.Tries) {
 	r.serve(int(t.Site), r.now)
 	r.sites[t.Site].offered.Tries[t.Way-1] += load.Rate(t.Weight)
 }
 
-func (r *root) sharesOf(i int, second int64, offered *load.Offered) [keyset.Transports]load.Share {
+func (r *rootSites) sharesOf(i int, second int64, offered *load.Offered) [keyset.Transports]load.Share {
 	if second < r.sites[i].gauge.AmpleUntil {
 		return [...]load.Share{load.All, load.All}
 	}
 	return r.free.RegimeAt(second).Sites[i].Serve(offered)
 }
 
-func (r *root) setShares(i int, from int64, offered *load.Offered) {
+func (r *rootSites) setShares(i int, from int64, offered *load.Offered) {
 	r.shares.Set(i, from, r.sharesOf(i, from, offered))
 }
 
 // serve counts a site's seconds before a given one, which all have the same load.
-func (r *root) serve(i int, until int64) {
+func (r *rootSites) serve(i int, until int64) {
 	if s := &r.sites[i]; s.served < until {
 		s.gauge.Pass(keyset.Span{From: s.served, To: until}, &s.offered)
 		if r.served != nil {
@@ -134,7 +134,7 @@ func (r *root) serve(i int, until int64) {
 }
 
 // try sets the second's shares by what some events send. It keeps nothing else of them.
-func (r *root) try(events func()) {
+func (r *rootSites) try(events func()) {
 	r.trial = true
 	events()
 	r.trial = false
@@ -146,7 +146,7 @@ func (r *root) try(events func()) {
 }
 
 // end serves the second's tries, which at a site with a limit must be those that its shares were set by.
-func (r *root) end() error {
+func (r *rootSites) end() error {
 	for i := range r.sites {
 		s := &r.sites[i]
 		if s.offered.Tries != s.expected && r.shares.RegimeAt(r.now).Limited>>i&1 == 1 {
@@ -165,7 +165,7 @@ func (r *root) end() error {
 
 // wire joins one resolver to the root.
 type wire struct {
-	root   *root
+	root   *rootSites
 	stream load.Stream
 	// next holds the floods that replace the stream's in the next second, if any do.
 	next *load.Floods
@@ -222,7 +222,7 @@ func (w *wire) pour(sign load.Rate) {
 }
 
 // figures serves the plan's last seconds, and returns the load of each phase.
-func (r *root) figures() [][]report.Site {
+func (r *rootSites) figures() [][]report.Site {
 	loads := make([][]report.Site, len(r.shares.Phases))
 	for i := range r.sites {
 		r.serve(i, r.shares.End)

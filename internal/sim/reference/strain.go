@@ -5,14 +5,14 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
 // IsStrainedBefore reports whether a root that answers everything exceeds a rate or its connections before a second.
 func IsStrainedBefore(ctx context.Context, t *keyset.Timeline, roster *population.Roster, until int64) (bool, error) {
-	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
-	s.root = newRoot(load.WithoutConnections(s.world.Timeline), roster.Len(), load.Lottery{},
+	s := scheduler{world: root.NewWorld(roster.Timeline())}
+	s.root = newRootSites(load.WithoutConnections(s.world.Timeline), roster.Len(), load.Lottery{},
 		load.Terms{AmpleUntil: until})
 	open, opened := make([]load.Rate, len(t.Sites)), make([][]load.Rate, len(t.Sites))
 	strained := false

@@ -3,6 +3,7 @@ package resolver
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -30,7 +31,7 @@ type Account struct {
 	// Untimed is set once it is in doubt for a timer that the model lacks.
 	Untimed bool
 
-	world *World
+	world *root.World
 	// holds is the time for which the behaviour may be the resolver's.
 	holds keyset.Span
 	// current is the record of the present phase. It lies just beyond Records.
@@ -120,7 +121,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 	}
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		if span.From >= c.large.To || len(r.mends) > 0 {
-			c.large = r.World.signsLarger(r.largestOverUDP(), span.From)
+			c.large = r.World.SignsLarger(r.largestOverUDP(), span.From)
 		}
 		record.UsedTCP = max(c.large.From, span.From) < span.To
 	}
@@ -290,7 +291,7 @@ func (r *Resolver) risk(phase *keyset.Phase, s *State, frozen bool) verdict.Caus
 	if next == 0 || s.store.Trusted&^s.evidence.unsure.keys()&next != 0 || s.evidence.open {
 		return verdict.NoCause
 	}
-	return r.diagnose(grounds{blame: s.blame, frozen: frozen}, next, int(w.eraOf[w.SetAt(phase.To-1)]), phase.To)
+	return r.diagnose(grounds{blame: s.blame, frozen: frozen}, next, int(w.EraOf[w.SetAt(phase.To-1)]), phase.To)
 }
 
 // RiskWith is risk for a Shape.
@@ -328,63 +329,4 @@ func (c *Account) noteDoubt(record *verdict.Record, phase keyset.Span) {
 			record.OpenAtEnd = record.OpenAtEnd || failure.To == phase.To
 		}
 	}
-}
-
-var opaque = Ending{Record: verdict.Record{Cause: verdict.Opaque}}
-
-// Judge fills in a resolver's record for each phase, from the accounts of its
-// behaviours: one, or one for each candidate of an opaque resolver.
-func Judge(records []verdict.Record, accounts []Account) {
-	Splice(accounts)
-	var reconciled Ending
-	for phase := range records {
-		record := &opaque
-		if len(accounts) > 0 {
-			record = &accounts[0].Records[phase]
-		}
-		for i := 1; i < len(accounts); i++ {
-			reconciled = reconcile(*record, accounts[i].Records[phase])
-			record = &reconciled
-		}
-		records[phase] = record.Record
-		records[phase].NewlyFailing = record.Verdict == verdict.Fails &&
-			(phase == 0 || records[phase-1].Verdict != verdict.Fails)
-	}
-}
-
-// PartlyOffline reports whether some of a resolver's candidates never ran in a phase, and others did.
-func PartlyOffline(accounts []Account, phase int) bool {
-	offline := 0
-	for i := range accounts {
-		if accounts[i].Records[phase].Cause == verdict.Offline {
-			offline++
-		}
-	}
-	return 0 < offline && offline < len(accounts)
-}
-
-// reconcile keeps the first candidate's details for as long as the others reach its verdict.
-// It is known to trust only the keys that all of them do.
-func reconcile(first, other Ending) Ending {
-	serving := first.serving && other.serving
-	risk := first.Risk
-	trusts := first.Trusts & other.Trusts
-	if risk == verdict.NoCause {
-		risk = other.Risk
-	}
-	if first.Verdict != other.Verdict || first.Verdict == verdict.Unknown && first.Cause != other.Cause {
-		first = opaque
-	} else if first.Verdict == verdict.Fails {
-		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd
-		longer := int32(other.SecondsFailing - first.SecondsFailing)
-		first.MayFailLonger = max(first.MayFailLonger, longer+other.MayFailLonger)
-		first.MayFailLess = max(first.MayFailLess, other.MayFailLess-longer)
-	}
-	first.serving = serving
-	first.Risk = risk
-	first.Trusts = trusts
-	if !serving {
-		first.Risk = verdict.NoCause
-	}
-	return first
 }

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -56,7 +57,7 @@ func stepAll(t *testing.T, c populationtest.Case, seed uint64, audit *resolver.A
 	p, pop := c.Load(t)
 	timeline := must.Have(keyset.Build(p))
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
-	around := resolver.Surroundings{World: resolver.NewWorld(roster.Timeline())}
+	around := resolver.Surroundings{World: root.NewWorld(roster.Timeline())}
 	around.Shares = must.Have(reference.Rehearse(t.Context(), timeline, roster)).Shares
 	actors := startAll(roster, around)
 

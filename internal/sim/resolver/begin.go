@@ -3,8 +3,8 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -18,7 +18,7 @@ const dawn = -1 << 30
 func (r *Resolver) begin(now int64) {
 	b := r.behaviour
 	r.State, r.schedules = State{}, Agenda{next: keyset.Always}
-	r.set, r.seen = NoSet, NoSet
+	r.set, r.seen = root.NoSet, root.NoSet
 	r.pause = pause{since: keyset.Always}
 	r.started = b.Born
 	r.clock.origin, r.clock.jump = firstOrigin, 0
@@ -74,7 +74,7 @@ func (r *Resolver) makeFirstState(born int64) {
 		shipped := r.store.Trusted
 		r.store.Observe(&set, true, dawn)
 		r.evidence.unsure.ofOld = (r.store.Trusted | r.store.Pending) &^ shipped
-		r.store.MissingSince(r.clock.elapsed(r.World.firstKeyChange()))
+		r.store.MissingSince(r.clock.elapsed(r.World.FirstKeyChange()))
 		r.weighEarlyKeys(set.Published, born)
 	}
 }
@@ -90,7 +90,7 @@ func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
 		return
 	}
 	r.particular()
-	dated := b.Born > keyset.Always && b.State != population.Lost && early&w.publishedBy(now) == 0
+	dated := b.Born > keyset.Always && b.State != population.Lost && early&w.PublishedBy(now) == 0
 	if u := &r.evidence.unsure; dated && b.Born+keeps > now {
 		r.store.Missing |= early
 		r.store.MissingSince(r.clock.elapsed(b.Born))
@@ -99,24 +99,13 @@ func (r *Resolver) weighEarlyKeys(published keyset.Keys, now int64) {
 	}
 }
 
-// firstKeyChange returns the moment that an image without a date describes, whatever the plan's start. So a key that
-// was shipped early has not been missing for ever.
-func (w *World) firstKeyChange() int64 {
-	for _, era := range w.eras {
-		if era.Published != w.eras[0].Published {
-			return era.From
-		}
-	}
-	return plan.MaxLength
-}
-
 // weighOldKeys follows a fetch. If none succeeds before the first date, perhaps none ever has.
 func (r *Resolver) weighOldKeys(got *reply, now int64) {
 	switch u := &r.evidence.unsure; {
 	case u.ofOld == 0:
 	case r.reached(now, max(r.World.FirstDate, r.World.Origin)):
 		u.ofOld = 0
-	case got.set != NoSet && got.timely && !r.forwarding.mayMiss && !r.forwarding.relaying:
+	case got.set != root.NoSet && got.timely && !r.forwarding.mayMiss && !r.forwarding.relaying:
 		u.settle(u.ofOld)
 		u.ofOld = 0
 	default:

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -54,27 +55,13 @@ func (r *Resolver) whyUntrusted(g grounds, set int32) verdict.Cause {
 		return g.untrusted
 	}
 	w := r.World
-	at := w.leftBehindIn(g.held, set)
-	cause := r.diagnose(g, signers(w.eras[at]), at, w.eras[at].From)
+	at := w.LeftBehindIn(g.held, set)
+	cause := r.diagnose(g, root.SignersOf(w.Eras[at]), at, w.Eras[at].From)
 	if at == 0 && cause != verdict.UnsupportedAlgorithm && cause != verdict.ClockError {
 		return verdict.StaleAnchor
 	}
 	return cause
 }
-
-// leftBehindIn returns the era whose step left some keys behind, given a set that none of them signs.
-func (w *World) leftBehindIn(held keyset.Keys, set int32) int {
-	era := int(w.eraOf[set])
-	for era > 0 && signers(w.eras[era-1])&held == 0 {
-		era--
-	}
-	for signers(w.eras[era]) == 0 {
-		era++
-	}
-	return era
-}
-
-func signers(set *keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }
 
 // diagnose returns why the resolver trusts none of the wanted keys, which an era publishes, by the given time.
 func (r *Resolver) diagnose(g grounds, wanted keyset.Keys, era int, by int64) verdict.Cause {
@@ -88,7 +75,7 @@ func (r *Resolver) diagnose(g grounds, wanted keyset.Keys, era int, by int64) ve
 	case g.setBack&wanted != 0:
 		return verdict.ClockError
 	}
-	switch published := w.publishedSince(wanted, era); {
+	switch published := w.PublishedSince(wanted, era); {
 	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(published)].TTL):
 		return verdict.ShortOverlap
 	case g.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
@@ -120,21 +107,4 @@ func (r *Resolver) bornAfter(moment int64) bool {
 		r.particular()
 	}
 	return r.behaviour.Born > moment
-}
-
-// publishedSince returns since when one of the keys has been in the set without a break, as of an era.
-func (w *World) publishedSince(keys keyset.Keys, era int) int64 {
-	for ; era > 0; era-- {
-		keys &= w.eras[era-1].Published
-		if keys == 0 {
-			return w.eras[era].From
-		}
-	}
-	since := w.eras[0].From
-	for i := range w.Keys {
-		if keys&(1<<i) != 0 {
-			since = min(since, w.Keys[i].PublishedSince)
-		}
-	}
-	return since
 }

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -75,7 +76,7 @@ func (c *cache) bogus() bool { return c.trouble != verdict.NoCause && !c.trouble
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled, c.starved = true, false
-	c.held, c.byProbes = got.set != NoSet, false
+	c.held, c.byProbes = got.set != root.NoSet, false
 	c.trouble, c.mayStayOnUDP = trouble, got.mayStayOnUDP
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
@@ -97,7 +98,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 		r.thisSet()
 	}
 	switch {
-	case got.set == NoSet:
+	case got.set == root.NoSet:
 		r.retry(Refetch, now, p.RetryWhenFailing, got)
 	case trouble != verdict.NoCause:
 		// It hands a bogus set on until it next fetches, even if that is after the TTL.
@@ -115,8 +116,8 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 			r.unrepeatable() // Its clients may have to wait for the next: see awaitsNewSignatures.
 		}
 	}
-	if got.set != NoSet && got.upstream != None && (r.mayTrackKeys() || !r.Leaf) {
-		c.era = r.World.eraOf[got.set]
+	if got.set != root.NoSet && got.upstream != None && (r.mayTrackKeys() || !r.Leaf) {
+		c.era = r.World.EraOf[got.set]
 	}
 	r.watchZoneKeys(now)
 }
@@ -124,7 +125,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 // lifetime returns how long a reply stays in the cache. The TTL counts from the answer (RFC 1035 section 3.2.1,
 // max_ttl), and a valid set never outlives its signatures (RFC 4035 section 5.3.3).
 func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 {
-	if got.set == NoSet {
+	if got.set == root.NoSet {
 		return 0
 	}
 	set := &r.World.Sets[got.set]

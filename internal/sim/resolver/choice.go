@@ -3,130 +3,17 @@ package resolver
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
 // Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
 // resolver therefore has the worst luck that its program allows, and validates only if it would whichever it asks.
 
-// Sites that are no further apart than harmlessLag count as alike.
-const harmlessLag = input.Hour
-
-// findDiscord returns the times in which it may matter which site is asked: while their keys
-// differ, and while one lags so far that its signatures' dates may be judged differently. Any lag that comes
-// from a freeze counts, since nobody knows yet how long that will last.
-func (w *World) findDiscord() []keyset.Span {
-	// spread holds for each set the time from when the first site has it until all do.
-	spread := make([]keyset.Span, len(w.Sets))
-	for i := range spread {
-		spread[i] = keyset.Span{From: keyset.Never, To: keyset.Always}
-	}
-	for site, served := range w.Served {
-		if w.Sites[site].Share == 0 {
-			continue
-		}
-		stretches := served.Stretches
-		for set := range spread {
-			for len(stretches) > 0 && int(stretches[0].Set) < set {
-				stretches = stretches[1:]
-			}
-			arrives := keyset.Never
-			if len(stretches) > 0 {
-				arrives = stretches[0].From
-			}
-			spread[set] = keyset.Span{From: min(spread[set].From, arrives), To: max(spread[set].To, arrives)}
-		}
-	}
-	var discord []keyset.Span
-	lag := w.Lag()
-	for set := 1; set < len(spread); set++ {
-		s := spread[set]
-		if w.eraOf[set] == w.eraOf[set-1] && lag <= harmlessLag {
-			s.From += lag
-		}
-		if s.From < s.To {
-			discord = append(discord, s)
-		}
-	}
-	return keyset.Merge(discord)
-}
-
-// findQuarrels picks those times of discord whose sets differ in their keys, or are not valid by every ordinary clock.
-func (w *World) findQuarrels() {
-	for _, span := range w.discord {
-		first := &w.Sets[w.Served[0].SetAt(span.From)]
-		alike, timely := true, true
-		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
-		for site := range w.Served {
-			for _, s := range w.Served[site].between(span.From, span.To-1) {
-				set := &w.Sets[s.Set]
-				alike = alike && set.SameKeys(first)
-				timely = timely && set.Inception <= max(s.From, span.From)-ordinary &&
-					set.Expiration >= min(s.To, span.To)+ordinary
-				lasting, vouchers = lasting&set.Published&^set.Revoked, append(vouchers, set.Signers)
-			}
-		}
-		if alike && timely {
-			continue
-		}
-		if !timely {
-			lasting = 0
-		}
-		for i := range vouchers {
-			vouchers[i] &= lasting
-		}
-		slices.Sort(vouchers)
-		w.quarrels, w.vouchers = append(w.quarrels, span), append(w.vouchers, slices.Compact(vouchers))
-	}
-}
-
 // isPunctual reports whether its clock is ordinary at all times.
 func (r *Resolver) isPunctual() bool {
 	return r.behaviour.ClockSetAfter == 0 && abs(r.behaviour.ClockOffset)+r.clock.wander <= ordinary
-}
-
-// detours returns the times in which a resolver may go on from a site's reply to another site.
-func (w *World) detours(punctual bool) []keyset.Span {
-	if punctual {
-		return w.quarrels
-	}
-	return w.discord
-}
-
-// findOutages returns the times in which one of several sites is out, over either transport.
-func (w *World) findOutages() []keyset.Span {
-	var outages []keyset.Span
-	open := 0
-	for i := range w.Sites {
-		if site := &w.Sites[i]; site.Share > 0 {
-			open++
-			outages = slices.Concat(outages, site.Outages[keyset.UDP], site.Outages[keyset.TCP])
-		}
-	}
-	if open < 2 {
-		return nil
-	}
-	return keyset.Merge(outages)
-}
-
-// sitesSilent reports whether so many sites are out that a program may spend all its tries on them, and when that
-// may change (gives_up_on_silent_sites). A real one has given up with one site fewer than it has tries.
-func (w *World) sitesSilent(p *profile.Profile, now int64) (silent bool, until int64) {
-	if !p.GivesUpOnSilentSites || len(w.oneSiteOut) == 0 || w.Arrived(w.lasts.From+1) < p.Tries {
-		return false, keyset.Never
-	}
-	out, until := 0, keyset.Never
-	for i := range w.Sites {
-		isOut, changes := keyset.Within(w.Sites[i].Outages[keyset.UDP], now)
-		until = min(until, changes)
-		if isOut && w.Sites[i].Share > 0 {
-			out++
-		}
-	}
-	return out >= max(p.Tries-1, 1), until
 }
 
 // roams reports whether it asks the root itself, at any site.
@@ -140,7 +27,7 @@ func (r *Resolver) mayTimeOut(now int64) (may bool, until int64) {
 	if len(r.Upstreams) == 0 || !r.profile.GivesUpOnSlowCache && !r.profile.StaysOnTCP {
 		return false, keyset.Never
 	}
-	return keyset.Within(r.World.oneSiteOut, now)
+	return keyset.Within(r.World.OneSiteOut, now)
 }
 
 // receive fills in the root's reply, given a site that answers.
@@ -150,7 +37,7 @@ func (r *Resolver) receive(site int, now int64, got *reply) {
 		return
 	}
 	if !r.accord.Contains(now) {
-		differ, until := keyset.Within(r.World.discord, now)
+		differ, until := keyset.Within(r.World.Discord, now)
 		if differ {
 			r.changesAt(until)
 			r.askAnySite(site, now, got)
@@ -265,7 +152,7 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		switch {
 		case worth != valid:
 			useless += 1 + int(got.copies)
-		case r.store.Off || signers(&r.World.Sets[got.set])&r.sureAnchors() != 0:
+		case r.store.Off || root.SignersOf(&r.World.Sets[got.set])&r.sureAnchors() != 0:
 			sure = true
 		case doubtful == nil || got.rank >= doubtful.rank:
 			doubtful = got
@@ -323,7 +210,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		return Offers{}
 	}
 	first, last := sets[len(sets)-1].set(), sets[0].set()
-	if w.eraOf[first] != w.eraOf[last] {
+	if w.EraOf[first] != w.EraOf[last] {
 		return choice
 	}
 	// With the same keys, the older matters if it lacks the next ZSK, or if the cache does not notice when its RRSIGs
@@ -335,7 +222,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		if !onlySound {
 			return choice
 		}
-	case r.reached(now, w.firstFreeze):
+	case r.reached(now, w.FirstFreeze):
 		return choice
 	}
 	return Offers{}

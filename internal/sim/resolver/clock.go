@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -27,9 +28,9 @@ type clock struct {
 // firstOrigin lies before any simulated second, so no elapsed time is zero, which a store takes for an unknown age.
 const firstOrigin = -1 << 28
 
-func newClock(b *population.Behaviour, w *World) clock {
+func newClock(b *population.Behaviour, w *root.World) clock {
 	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB, origin: firstOrigin}
-	c.early, c.late = b.Profile.Skew(w.validity)
+	c.early, c.late = b.Profile.Skew(w.Validity)
 	if c.driftPPB != 0 {
 		c.wander = abs(c.run(w.End-w.Origin)-(w.End-w.Origin)) + clockRounding
 	}
@@ -217,7 +218,7 @@ func (r *Resolver) driftMargin(now, distance int64) int64 {
 		return c.wander
 	}
 	lasts := (margin - clockRounding) * draw.Billion / abs(c.driftPPB)
-	if lasts < r.World.validity {
+	if lasts < r.World.Validity {
 		return c.wander
 	}
 	r.changesAt(now + lasts)
@@ -242,21 +243,21 @@ func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
 	if r.profile.WaitsForClock && r.life.clockSetAt != keyset.Never {
 		return true
 	}
-	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.validity+r.clock.early+1)
+	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.Validity+r.clock.early+1)
 }
 
 // keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle, and for all.
 func (r *Resolver) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
 	w, ahead := r.World, r.date(0)
 	least, most := set.Inception-set.From-r.clock.early, set.Expiration-set.From+r.clock.late
-	youngest, oldest := ahead+w.fastest, ahead+w.slowest+w.ResignEvery
+	youngest, oldest := ahead+w.Fastest, ahead+w.Slowest+w.ResignEvery
 	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
 }
 
 // latestAcceptance returns the last elapsed time at which it can have accepted a key that it has at a moment. If its
 // clock is too far ahead to verify anything, it did so before that went wrong.
 func (r *Resolver) latestAcceptance(at int64) int64 {
-	if sometimes, _ := r.keepsTime(r.World.signedAt(at)); !sometimes {
+	if sometimes, _ := r.keepsTime(r.World.SignedAt(at)); !sometimes {
 		return r.clock.whenSet(at) - max(r.lastingError(at), 0)
 	}
 	return r.clock.whenSet(at)

@@ -13,7 +13,7 @@ import (
 
 // denialBytes returns the size of the largest denial that some sites now send.
 func (r *Resolver) denialBytes(sites uint64) int {
-	return r.World.worstData(r.life.data, sites).denialBytes
+	return r.World.WorstData(r.life.data, sites).DenialBytes
 }
 
 // denials is what a forwarder's caches do with a name that does not exist.
@@ -32,7 +32,7 @@ func (r *Resolver) addDenials(d *denials, cache *UpstreamState, got *reply) {
 	if cache.LacksDenials {
 		trouble = verdict.UpstreamFailing
 	} else if r.narrow() || got.noTCP {
-		trouble = r.blocked(r.carryFromCache(got, ofSize(r.denialBytes(cmp.Or(cache.Sites, r.World.openSites)))))
+		trouble = r.blocked(r.carryFromCache(got, ofSize(r.denialBytes(cmp.Or(cache.Sites, r.World.OpenSites)))))
 	}
 	d.arrive, d.trouble = d.arrive || trouble == verdict.NoCause, max(d.trouble, trouble)
 }
@@ -48,14 +48,14 @@ func (d denials) outcome(p *profile.Profile) verdict.Cause {
 // denialTrouble returns why no denial reaches the resolver, or NoCause.
 func (r *Resolver) denialTrouble() verdict.Cause {
 	f := &r.forwarding
-	if r.World.largestDenial > keyset.MaxReplyBytes && r.denialBytes(r.dataSites()) > keyset.MaxReplyBytes {
+	if r.World.LargestDenial > keyset.MaxReplyBytes && r.denialBytes(r.dataSites()) > keyset.MaxReplyBytes {
 		return verdict.ResponseTooLarge
 	}
 	if len(r.Upstreams) > 0 && !f.fallenBack && (f.noDenials == verdict.NoCause || !r.behaviour.ForwardFirst) {
 		return f.noDenials
 	}
-	gap := r.World.dataEras[r.life.data.era].gap
-	if !r.narrow() && gap.udpOnly == 0 {
+	gap := r.World.DataEras[r.life.data.Era].Gap
+	if !r.narrow() && gap.UDPOnly == 0 {
 		return verdict.NoCause
 	}
 	exceeds := ofSize(r.denialBytes(r.rootSites()))

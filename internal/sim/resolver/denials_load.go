@@ -2,12 +2,12 @@ package resolver
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -36,13 +36,15 @@ func (p DenialPath) Joins(s *load.Schedule, c load.Crowd) bool {
 }
 
 // expectCrowds notes when those may harm the users of a behaviour.
-func (c *Account) expectCrowds(w *World, s *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt) error {
+func (c *Account) expectCrowds(
+	w *root.World, s *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt,
+) error {
 	c.crowded = c.crowded[:0]
 	if len(s.Crowds) == 0 {
 		return nil
 	}
 	r := population.Resolver{Key: key, Behaviours: []population.Behaviour{*b}}
-	paths, err := w.AppendDenialPaths(nil, &r, cacheAt)
+	paths, err := AppendDenialPaths(w, nil, &r, cacheAt)
 	for _, crowd := range s.Crowds {
 		if !slices.ContainsFunc(paths, func(p DenialPath) bool { return p.Joins(s.Schedule, crowd) }) {
 			continue
@@ -71,9 +73,11 @@ func (p DenialPath) needsTCP(site *keyset.Site, bytes int) bool {
 }
 
 // AppendDenialPaths appends each of a resolver's users that can take to TCP, once.
-func (w *World) AppendDenialPaths(paths []DenialPath, r *population.Resolver, cacheAt CacheAt) ([]DenialPath, error) {
+func AppendDenialPaths(
+	w *root.World, paths []DenialPath, r *population.Resolver, cacheAt CacheAt,
+) ([]DenialPath, error) {
 	f := pathFinder{cacheAt: cacheAt, paths: paths}
-	for _, f.World = range w.layouts {
+	for _, f.World = range w.Worlds {
 		clear(f.asked)
 		f.addResolver(r, keyset.Span{From: keyset.Always, To: keyset.Never}, keyset.MaxReplyBytes)
 	}
@@ -81,7 +85,7 @@ func (w *World) AppendDenialPaths(paths []DenialPath, r *population.Resolver, ca
 }
 
 type pathFinder struct {
-	*World
+	*root.World
 	cacheAt CacheAt
 	paths   []DenialPath
 	err     error
@@ -99,7 +103,7 @@ func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, clien
 	const usualBuffer = 1232
 	home := f.HomeOf(r.Key)
 	if len(r.Behaviours) == 0 {
-		f.add(DenialPath{Span: span, Home: home, Buffer: min(client, usualBuffer), Cookies: true, Layout: f.lasts})
+		f.add(DenialPath{Span: span, Home: home, Buffer: min(client, usualBuffer), Cookies: true, Layout: f.Lasts})
 	}
 	for k := range r.Behaviours {
 		b, rest := &r.Behaviours[k], span
@@ -113,9 +117,9 @@ func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, clien
 }
 
 func (f *pathFinder) addBehaviour(b *population.Behaviour, home int, span keyset.Span, client int) {
-	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0, f.lasts}
+	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0, f.Lasts}
 	if p.Pinned {
-		p.Home = f.pinOf(b)
+		p.Home = f.PinOf(b)
 	}
 	if b.LosesFragments() {
 		p.Buffer = min(p.Buffer, b.Unfragmented())
@@ -148,21 +152,3 @@ func (f *pathFinder) add(p DenialPath) {
 		f.paths = append(f.paths, p)
 	}
 }
-
-// DenialSizes yields that of a site's denials, in each part of a span.
-func (w *World) DenialSizes(site int, span keyset.Span) iter.Seq2[keyset.Span, int] {
-	return func(yield func(keyset.Span, int) bool) {
-		for i, era := range w.dataEras {
-			part := keyset.Span{From: max(era.from, span.From), To: span.To}
-			if i+1 < len(w.dataEras) {
-				part.To = min(part.To, w.dataEras[i+1].from)
-			}
-			if part.From < part.To && !yield(part, w.worstData(dataState{era: int32(i)}, 1<<site).denialBytes) {
-				return
-			}
-		}
-	}
-}
-
-// LargestDenial returns the size of the plan's.
-func (w *World) LargestDenial() int { return w.largestDenial }

@@ -7,7 +7,8 @@
 //
 // # Reading the rules
 //
-// Package rfc5011 has that RFC's state table. These files are the resolver around it, in the order of a fetch:
+// Package rfc5011 has that RFC's state table, and package root says what the root serves. These files are the
+// resolver around them, in the order of a fetch:
 //
 //	life.go        starts, outages and installs: which anchors the daemon reads
 //	probe.go       the active refresh (RFC 5011 section 2.3)
@@ -22,12 +23,12 @@
 //
 //	the zone's other data    data, denials, zone
 //	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
-//	what people do and see   upkeep, helper, late_repair, mend, pause, evidence, theft, snapshot
-//	what cannot be known     doubt, race, lapse, lingering, unsteady, untimed
-//	the records              account, standing, hidden
-//	the root and the origin  world, layout, ailing, begin, prelude
-//	load and overload        path, tries, attempt, wait, flood, wire, relays, runner*, track, unplayed, spared, moved
-//	skipping time            consulted, class, shape, cue, effect, standin, sight, coast, hurry, lives, luck, detour
+//	what people do and see   upkeep, helper, late_repair, mend, pause, evidence, snapshot
+//	what cannot be known     doubt, race, lapse, lingering, untimed*
+//	the records              account*
+//	layouts and the origin   layout, begin, prelude
+//	load and overload        path, tries, attempt, wait, flood, wire, relays, denials_load, runner*
+//	skipping time            shortcut*
 //
 // A reader can pass over each call of unrepeatable, particular, thisSet and changesAt, and all that is noted in
 // Consulted. They change no outcome, and only tell a scheduler what it may skip.
@@ -41,7 +42,7 @@
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
 //   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.
 //     A rule that sets a when to a new second needs neither, since nobody repeats or shares an event that does so.
-//   - If a signature's end only brings a timer forward, leave that out where onlyBounds is set: see hurry.go.
+//   - If a signature's end only brings a timer forward, leave that out where onlyBounds is set (shortcut_hurry.go).
 //   - Read of an awaited observation only what its Sight tells, or else call particular.
 //   - List each time that State holds in dates. One that zero must leave unset is a when.
 //   - Put what happens at a certain time, and not at a fetch, into scheduleLife.

@@ -3,6 +3,7 @@ package resolver
 import (
 	"math/bits"
 
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -155,7 +156,7 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	}
 	u.settle(^known)
 	switch {
-	case mayNotVerify || signers(set)&before.Trusted&^u.keys() == 0:
+	case mayNotVerify || root.SignersOf(set)&before.Trusted&^u.keys() == 0:
 		if added := known&^before.Trusted&^before.Pending | r.store.Pending&^before.Pending; added != 0 {
 			u.begun, u.until = u.begun|added, 0
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -226,8 +227,8 @@ func (r *Resolver) adoptEvidence(now int64) {
 	if r.store.Timed() || r.behaviour.ClockSetAfter > 0 { // Then it matters since when it has had each key.
 		r.particular()
 	}
-	if w := r.World; int(w.eraOf[w.SetAt(now)])+1 < len(w.eras) {
-		r.changesAt(w.eras[w.eraOf[w.SetAt(now)]+1].From)
+	if w := r.World; int(w.EraOf[w.SetAt(now)])+1 < len(w.Eras) {
+		r.changesAt(w.Eras[w.EraOf[w.SetAt(now)]+1].From)
 	}
 	set, probe := &r.World.Sets[r.served(int(r.route.Home), now)], &r.Timers.Fetch[Probe]
 	if !r.life.on || r.life.crashed {
@@ -283,7 +284,7 @@ func (r *Resolver) yetToBeSeenProbing(now int64) bool {
 // passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.
 func (r *Resolver) passObservation(now int64) (refuted bool) {
 	assumed := r.evidence.assumed
-	refuted = (assumed || r.store.Off) && signers(r.World.signedAt(now))&r.observedKeys() == 0
+	refuted = (assumed || r.store.Off) && root.SignersOf(r.World.SignedAt(now))&r.observedKeys() == 0
 	if now < r.behaviour.ObservedAt {
 		r.awaitEvidence(now)
 		r.evidence.assumed = assumed && refuted
@@ -332,7 +333,7 @@ func (r *Resolver) takeObserved(now int64) {
 			r.watchLeeway(keys&-keys, r.clock.timeOf(r.store.HoldDownEndOf(keys&-keys))-r.profile.AddHoldDown)
 		}
 		if r.life.born {
-			r.weighEarlyKeys(r.World.publishedAt(now), now)
+			r.weighEarlyKeys(r.World.PublishedAt(now), now)
 		}
 		r.store.Off = r.store.Off && !r.evidence.open
 	}
@@ -341,7 +342,7 @@ func (r *Resolver) takeObserved(now int64) {
 	r.freezeIfReadOnly(now)
 	if r.life.born && !r.evidence.awaited {
 		r.blame.missed, r.blame.forgotten = 0, 0
-		r.miss(r.World.publishedAt(now))
+		r.miss(r.World.PublishedAt(now))
 	}
 }
 
@@ -349,7 +350,7 @@ func (r *Resolver) takeObserved(now int64) {
 // not store a key that was shipped early: it must have been published at the first start, or been learned since.
 func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int64) keyset.Keys {
 	w, first := r.World, r.behaviour.Born
-	signing := signers(w.signedAt(now)) & w.publishedAt(now)
+	signing := root.SignersOf(w.SignedAt(now)) & w.PublishedAt(now)
 	if signing&image == 0 { // It has had no set to make a state from.
 		return image
 	}
@@ -365,7 +366,7 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 	if r.behaviour.State == population.Lost {
 		first = r.started
 	}
-	return signing | w.publishedAt(max(first, dawn))
+	return signing | w.PublishedAt(max(first, dawn))
 }
 
 // restartedOnItsState reports whether it has started again before a moment, on the state that its first start made.
@@ -402,8 +403,8 @@ func (r *Resolver) weighSecondSighting(learned population.Learned, firstSeen *ke
 		lag = ttl
 	}
 	var once, twice bool
-	if first := min(since, observed-1); r.World.servesSignedBy(vouchers, first-lag, first) {
-		once = soonest > observed || !r.World.servesSignedBy(vouchers, soonest-lag, observed)
+	if first := min(since, observed-1); r.World.ServesSignedBy(vouchers, first-lag, first) {
+		once = soonest > observed || !r.World.ServesSignedBy(vouchers, soonest-lag, observed)
 		twice = latest <= observed && r.sureToVerify(vouchers, soonest, latest)
 	} else { // A plan that starts after a switch does not date that. It is taken to have waited for the hold-down.
 		once, twice = soonest > max(observed, 0), latest <= min(ends, max(observed, 0))
@@ -425,9 +426,9 @@ func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
 		return false
 	}
 	w, sites := r.World, uint64(0)
-	for _, then := range w.layouts {
-		if then.lasts.From <= to && from < then.lasts.To {
-			sites |= then.sitesAskedBy(r.behaviour)
+	for _, then := range w.Worlds {
+		if then.Lasts.From <= to && from < then.Lasts.To {
+			sites |= then.SitesAskedBy(r.behaviour)
 		}
 	}
 	for ; sites != 0; sites &= sites - 1 {
@@ -439,8 +440,8 @@ func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
 				return false
 			}
 		}
-		for _, s := range w.Served[i].between(from, to) {
-			if set := &w.Sets[s.Set]; signers(set)&keys == 0 || set.Expiration < min(s.To, to) {
+		for _, s := range w.Served[i].Between(from, to) {
+			if set := &w.Sets[s.Set]; root.SignersOf(set)&keys == 0 || set.Expiration < min(s.To, to) {
 				return false
 			}
 		}
@@ -459,8 +460,8 @@ func (r *Resolver) mayMissReplies(from, to int64) bool {
 	if b.LosesFragments() {
 		largest = min(largest, int32(b.Unfragmented()))
 	}
-	reshaped := from < r.World.lasts.From
-	return (!b.TCP || b.LosesFragments()) && (reshaped || r.World.signsLarger(largest, from).From <= to)
+	reshaped := from < r.World.Lasts.From
+	return (!b.TCP || b.LosesFragments()) && (reshaped || r.World.SignsLarger(largest, from).From <= to)
 }
 
 // probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.
@@ -476,14 +477,3 @@ func (r *Resolver) probesAgainBy(after, gap int64) int64 {
 	}
 	return next
 }
-
-// servesSignedBy reports whether any site has a set that one of some keys signs, from one moment to another.
-func (w *World) servesSignedBy(keys keyset.Keys, from, to int64) bool {
-	signed := func(s Stretch) bool { return signers(&w.Sets[s.Set])&keys != 0 }
-	return slices.ContainsFunc(w.Served, func(site Served) bool {
-		return slices.ContainsFunc(site.between(from, to), signed)
-	})
-}
-
-// between returns the stretches from one moment to a later one.
-func (s *Served) between(from, to int64) []Stretch { return s.Stretches[s.At(from) : s.At(to)+1] }

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -62,7 +63,9 @@ type reply struct {
 	copies, rank uint8
 }
 
-func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }
+func noReply(trouble verdict.Cause) reply {
+	return reply{set: root.NoSet, trouble: trouble, upstream: None}
+}
 
 // hasWholeTTL reports whether it comes from the root, and not from a cache's copy.
 func (got *reply) hasWholeTTL() bool { return got.upstream == None || got.passed }
@@ -71,7 +74,7 @@ func (got *reply) hasWholeTTL() bool { return got.upstream == None || got.passed
 func (r *Resolver) fetch(kind Event, now int64) {
 	f, end := &r.Timers.Fetch[kind], &r.outcomes[kind]
 	var got reply
-	if !r.asksRoot(now, &got) && got.set == NoSet && got.trouble == verdict.NoCause {
+	if !r.asksRoot(now, &got) && got.set == root.NoSet && got.trouble == verdict.NoCause {
 		// Its cache has only just started, or awaits new signatures, and will know in a moment.
 		r.unrepeatable()
 		*f = Fetch{Due: now + 1}
@@ -88,7 +91,7 @@ func (r *Resolver) fetch(kind Event, now int64) {
 		got.drawn = end.drawn
 	case got.refused: // The set has changed since its first try.
 		got = noReply(verdict.UpstreamFailing)
-	case got.upstream == None && got.set != NoSet:
+	case got.upstream == None && got.set != root.NoSet:
 		r.receive(int(end.site), now, &got)
 	}
 	if f.Stage == Trying && end.drawn {
@@ -118,7 +121,7 @@ func (r *Resolver) usable(got *reply) bool {
 
 // try begins a fetch's tries, and returns when its timer is next due. That is now if the first settles it.
 func (r *Resolver) try(kind Event, now int64, got *reply) (due int64) {
-	if got.set == NoSet {
+	if got.set == root.NoSet {
 		return now
 	}
 	f := &r.outcomes[kind]
@@ -156,7 +159,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (due int64) {
 // conclude acts on the end of a fetch, and sets the timers.
 func (r *Resolver) conclude(kind Event, now int64, got *reply) {
 	trouble := r.validate(kind, now, got)
-	if got.set != NoSet {
+	if got.set != root.NoSet {
 		r.see(got.set)
 		r.cache.flooding = r.profile.FloodWhenRevoked > 0 && r.World.Sets[got.set].Revoked != 0
 	}

@@ -3,6 +3,7 @@ package resolver
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
@@ -79,9 +80,9 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 		cutOff = verdict.UpstreamFailing
 	case r.behaviour.ForwardFirst && got.refused:
 		cutOff = verdict.UpstreamFailing
-	case r.behaviour.ForwardFirst && got.set != NoSet && !r.fits(got, now):
+	case r.behaviour.ForwardFirst && got.set != root.NoSet && !r.fits(got, now):
 		cutOff = verdict.ResponseTooLarge
-	case r.behaviour.ForwardFirst && got.set != NoSet && r.profile.FallsBackWhenBogus && !r.usable(got):
+	case r.behaviour.ForwardFirst && got.set != root.NoSet && r.profile.FallsBackWhenBogus && !r.usable(got):
 		cutOff, f.rejecting = verdict.UpstreamFailing, true
 	}
 	if !r.behaviour.ForwardFirst && r.shuns(now, cutOff) {
@@ -170,7 +171,7 @@ func (a *answers) endInError(p *profile.Profile, best *reply) bool {
 	return (a.refused || a.failing) && (p.TakesFirstError || best.trouble != verdict.NoCause)
 }
 
-func (a *answers) add(w *World, s *UpstreamState) {
+func (a *answers) add(w *root.World, s *UpstreamState) {
 	if a.asked {
 		a.join(&s.Inherited)
 	} else {
@@ -184,7 +185,7 @@ func (a *answers) add(w *World, s *UpstreamState) {
 	case !s.Passes:
 		a.relay.covered = true
 	case s.Roams:
-		a.relay.sites |= 1<<s.Home | w.openSites
+		a.relay.sites |= 1<<s.Home | w.OpenSites
 	default:
 		a.relay.sites |= 1 << s.Home
 	}
@@ -210,11 +211,11 @@ func (r *Resolver) setOfOpaque(now int64) int32 {
 	for sound > 0 && w.Sets[sound].Signers == 0 {
 		sound--
 	}
-	if sound == set || now >= w.goneBy(int(sound)) {
+	if sound == set || now >= w.GoneBy(int(sound)) {
 		return set
 	}
 	r.thisSet()
-	r.changesAt(w.goneBy(int(sound)))
+	r.changesAt(w.GoneBy(int(sound)))
 	return sound
 }
 
@@ -228,17 +229,17 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		} else {
 			upstream.Answer(now, answer)
 		}
-		if answer.Passes && answer.Set != NoSet {
+		if answer.Passes && answer.Set != root.NoSet {
 			r.passOn(answer, now)
 		}
 		a.add(r.World, &answer.UpstreamState)
 		r.takeReply(answer, i, now, got)
 		a.passages[i] = got.passage
-		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
+		got.timely = got.set != root.NoSet && r.timely(&r.World.Sets[got.set], now)
 		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], answer.Lacks, answer.ChecksAll) {
 			got.unanswered, got.refused = true, true
 		}
-		if got.set != NoSet && answer.Offers.has(cachedSet) {
+		if got.set != root.NoSet && answer.Offers.has(cachedSet) {
 			r.askUndecided(got, &answer.Offers, now)
 		}
 		r.addDenials(&a.denials, &answer.UpstreamState, got)
@@ -257,7 +258,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			return
 		default:
 			replies = append(replies, *got)
-			if got.set == NoSet || r.fits(got, now) {
+			if got.set == root.NoSet || r.fits(got, now) {
 				continue
 			}
 		}
@@ -293,7 +294,7 @@ func (r *Resolver) takeReply(answer *UpstreamAnswer, cache int, now int64, got *
 	got.noTCP, got.repeatsFor = answer.NoTCP, answer.RepeatsFor
 	if answer.Passes {
 		got.passed, got.passage = true, passageThrough(&answer.UpstreamState)
-		got.unanswered = answer.Set == NoSet || !r.reachesRootThrough(got.passage, answer.Set, now)
+		got.unanswered = answer.Set == root.NoSet || !r.reachesRootThrough(got.passage, answer.Set, now)
 		if got.unanswered {
 			got.silent = 1 << cache
 		}
@@ -306,7 +307,7 @@ func (r *Resolver) takeReply(answer *UpstreamAnswer, cache int, now int64, got *
 // askAnyUpstream returns what comes of asking whichever of several caches (asks_any_upstream).
 func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	starting := replies[0]
-	replies = slices.DeleteFunc(replies, func(got reply) bool { return got.set == NoSet })
+	replies = slices.DeleteFunc(replies, func(got reply) bool { return got.set == root.NoSet })
 	if len(replies) == 0 {
 		return starting
 	}
@@ -399,10 +400,10 @@ func (r *Resolver) followUpstreams(now int64) {
 	}
 	var got reply
 	r.askUpstreams(now, &got)
-	if !r.Leaf && r.cache.held && got.set != NoSet && (len(r.Upstreams) > 1 || !got.choice.empty()) {
+	if !r.Leaf && r.cache.held && got.set != root.NoSet && (len(r.Upstreams) > 1 || !got.choice.empty()) {
 		// Had it asked another cache, its copy would have expired at another time, so it may hold what any has now.
 		r.cache.choice = got.choice
-		if len(r.Upstreams) > 1 && !got.passed && r.World.eraOf[got.set] != r.cache.era {
+		if len(r.Upstreams) > 1 && !got.passed && r.World.EraOf[got.set] != r.cache.era {
 			r.cache.choice.add(r.World, offerOf(cachedSet, got.set))
 		}
 	}
@@ -421,7 +422,7 @@ func (r *Resolver) watchUpstreams(now int64) {
 	f.awaiting, f.noDenials = got.trouble, a.denials.outcome(r.profile)
 	if a.endInError(r.profile, &got) {
 		f.awaiting = verdict.UpstreamFailing
-	} else if got.set != NoSet {
+	} else if got.set != root.NoSet {
 		try, snag := r.firstToCarry(&r.World.Sets[got.set], now, &got)
 		f.awaiting = r.blocked(int(try), snag)
 	}

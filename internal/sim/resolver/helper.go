@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -29,18 +30,10 @@ func (r *Resolver) mayBeFetched(look int) keyset.Keys {
 		case o.HasLearned || !o.Observed || o.At <= b.Born:
 			sure = o.Anchors
 		default:
-			sure = o.Anchors & (sure | ^w.publishedBy(o.At))
+			sure = o.Anchors & (sure | ^w.PublishedBy(o.At))
 		}
 	}
 	return r.life.image &^ sure
-}
-
-// publishedBy returns the keys that have been published up to a second.
-func (w *World) publishedBy(at int64) (keys keyset.Keys) {
-	for _, era := range w.eras[:w.eraOf[w.SetAt(at)]+1] {
-		keys |= era.Published
-	}
-	return keys
 }
 
 // doubtFetched follows a start that has lost the state.
@@ -52,7 +45,7 @@ func (r *Resolver) doubtFetched() {
 
 // undatedRestarts returns the times in which a helper may restart a resolver, without the model knowing the day.
 // It does so to add or drop a fixed anchor. An observation shows neither when it did, nor how far its hold-down is.
-func (w *World) undatedRestarts(b *population.Behaviour) (spans []keyset.Span) {
+func undatedRestarts(w *root.World, b *population.Behaviour) (spans []keyset.Span) {
 	if b.AnchorRefresh.Every == 0 || !b.Observed || tracksKeys(b) ||
 		b.State == population.Lost || b.ObservedAt <= b.Born {
 		return nil
@@ -68,10 +61,10 @@ func (w *World) undatedRestarts(b *population.Behaviour) (spans []keyset.Span) {
 		}
 	}
 	last := &keyset.KeySet{Published: w.InitialSigners}
-	for i, era := range w.eras[:w.eraOf[w.SetAt(b.ObservedAt)]+1] {
+	for i, era := range w.Eras[:w.EraOf[w.SetAt(b.ObservedAt)]+1] {
 		holdDown := rfc5011.AddHoldDown(era.TTL)
 		if added := era.Published &^ last.Published; added != 0 {
-			until(w.publishedSince(added, i)+rfc5011.HoldDown, b.ObservedAt+holdDown+2*b.AnchorRefresh.Every,
+			until(w.PublishedSince(added, i)+rfc5011.HoldDown, b.ObservedAt+holdDown+2*b.AnchorRefresh.Every,
 				func(anchors keyset.Keys) bool { return added&^anchors == 0 })
 		}
 		if revoked := era.Revoked &^ last.Revoked; revoked != 0 {
@@ -85,7 +78,7 @@ func (w *World) undatedRestarts(b *population.Behaviour) (spans []keyset.Span) {
 // weighUndatedRestart follows a fall-back from silent caches. After a restart it would wait for them again.
 func (r *Resolver) weighUndatedRestart(now int64) {
 	r.particular()
-	possible, changes := keyset.Within(r.World.undatedRestarts(r.behaviour), now)
+	possible, changes := keyset.Within(undatedRestarts(r.World, r.behaviour), now)
 	if possible {
 		r.forwarding.risks |= verdict.SetOf(verdict.UpstreamDown)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -47,8 +48,8 @@ func (r *Resolver) findLapses() {
 		}
 	}
 	b, c := r.behaviour, &r.clock
-	w := r.World.layouts[len(r.World.layouts)-1] // It has the widest range of delays.
-	slow := min(c.offset, 0)-c.wander < c.slowestSafe(w, w.fastest)
+	w := r.World.Worlds[len(r.World.Worlds)-1] // It has the widest range of delays.
+	slow := min(c.offset, 0)-c.wander < c.slowestSafe(w, w.Fastest)
 	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(w, max(c.offset, 0)+c.wander) {
 		return
 	}
@@ -159,10 +160,10 @@ func (r *Resolver) rejections(b *population.Behaviour) []keyset.Span {
 
 // untimely is rejections, for a clock that keeps its offset.
 func (r *Resolver) untimely(b *population.Behaviour, c *clock) (spans []keyset.Span) {
-	for _, w := range r.World.layouts {
-		for _, span := range append(w.tooNew(b, c), r.tooOld(w, b, c)...) {
-			if span.From < w.lasts.To && w.lasts.From < span.To {
-				spans = append(spans, keyset.Span{From: max(span.From, w.lasts.From), To: span.To})
+	for _, w := range r.World.Worlds {
+		for _, span := range append(c.tooNew(w, b), r.tooOld(w, b, c)...) {
+			if span.From < w.Lasts.To && w.Lasts.From < span.To {
+				spans = append(spans, keyset.Span{From: max(span.From, w.Lasts.From), To: span.To})
 			}
 		}
 	}
@@ -182,15 +183,15 @@ func (r *Resolver) startsIn(span keyset.Span) []int64 {
 }
 
 // tooNew returns the times in which a clock rejects a new set, while an older one may still be held.
-func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) {
-	if c.offset-c.wander >= c.slowestSafe(w, w.soonest(b)) {
+func (c *clock) tooNew(w *root.World, b *population.Behaviour) (spans []keyset.Span) {
+	if c.offset-c.wander >= c.slowestSafe(w, w.Soonest(b)) {
 		return nil
 	}
-	delay, retry := w.soonest(b), max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
+	delay, retry := w.Soonest(b), max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
 	for i := 1; i < len(w.Sets); i++ {
 		set := &w.Sets[i]
-		from, to := set.From+delay, min(c.accepts(set).From, w.goneBy(i-1))
-		if from < to && to+retry > 0 && c.accepts(&w.Sets[w.oldestHeld(from)]).From < to {
+		from, to := set.From+delay, min(c.accepts(set).From, w.GoneBy(i-1))
+		if from < to && to+retry > 0 && c.accepts(&w.Sets[w.OldestHeld(from)]).From < to {
 			spans = append(slices.Grow(spans, len(w.Sets)-i), keyset.Span{From: from, To: to + retry})
 		}
 	}
@@ -199,19 +200,19 @@ func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) 
 
 // tooOld returns the times in which a clock takes a replaced set for expired, while a cache may still hand that on.
 // A set that has really expired is the signer's fault, and a cache with a dated start leaves nothing to luck.
-func (r *Resolver) tooOld(w *World, b *population.Behaviour, c *clock) (spans []keyset.Span) {
+func (r *Resolver) tooOld(w *root.World, b *population.Behaviour, c *clock) (spans []keyset.Span) {
 	if !r.mayFindCopiesExpired(w, c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
 		return nil
 	}
 	retry := max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
-	for _, m := range w.margins {
-		if m.seconds >= c.offset+c.wander {
+	for _, m := range w.Margins {
+		if m.Seconds >= c.offset+c.wander {
 			break
 		}
-		set, next := &w.Sets[m.set], &w.Sets[m.set+1]
-		from := max(c.accepts(set).To, next.From+w.fastest)
+		set, next := &w.Sets[m.Set], &w.Sets[m.Set+1]
+		from := max(c.accepts(set).To, next.From+w.Fastest)
 		lingers := r.lingersAbove(set.TTL, from)
-		to := min(next.From+w.slowest+lingers, set.Expiration+c.late+1)
+		to := min(next.From+w.Slowest+lingers, set.Expiration+c.late+1)
 		if lingers > 0 && from < min(to, c.accepts(next).To) && to+retry > w.Origin {
 			spans = append(spans, keyset.Span{From: from, To: to + retry})
 		}
@@ -220,8 +221,8 @@ func (r *Resolver) tooOld(w *World, b *population.Behaviour, c *clock) (spans []
 }
 
 // mayFindCopiesExpired reports whether a clock that is so far ahead can take any cache's copy for expired.
-func (r *Resolver) mayFindCopiesExpired(w *World, ahead int64) bool {
-	return len(r.Upstreams) > 0 && ahead > max(w.margins[0].seconds, 0)
+func (r *Resolver) mayFindCopiesExpired(w *root.World, ahead int64) bool {
+	return len(r.Upstreams) > 0 && ahead > max(w.Margins[0].Seconds, 0)
 }
 
 // lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL. It counts
@@ -241,33 +242,8 @@ func (c *clock) accepts(set *keyset.KeySet) keyset.Span {
 	return keyset.Span{From: c.timeOf(set.Inception - c.early - by), To: c.timeOf(set.Expiration + c.late + 1 - by)}
 }
 
-// goneBy returns when the last copy of a set has left the caches, if no site is stale.
-func (w *World) goneBy(set int) int64 {
-	if set+1 == len(w.Sets) {
-		return keyset.Never
-	}
-	return w.Sets[set+1].From + w.slowest + w.Sets[set].TTL
-}
-
-// oldestHeld returns the first of the run of sets that are not gone by a second.
-func (w *World) oldestHeld(now int64) int {
-	set := w.SetAt(now)
-	for set > 0 && w.goneBy(set-1) > now {
-		set--
-	}
-	return set
-}
-
-// soonest returns how long after its signing a set can first reach a behaviour.
-func (w *World) soonest(b *population.Behaviour) int64 {
-	if b.Site != population.None && len(b.Upstreams) == 0 {
-		return w.Sites[w.pinOf(b)].Soonest
-	}
-	return w.fastest
-}
-
 // slowestSafe returns the least error with which a clock accepts each set that reaches it after some delay.
-func (c *clock) slowestSafe(w *World, delay int64) int64 {
+func (c *clock) slowestSafe(w *root.World, delay int64) int64 {
 	return w.Sets[0].Inception - w.Sets[0].From - c.early - delay
 }
 
@@ -278,9 +254,9 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		return false
 	}
 	c, w := &r.clock, r.World
-	delay := w.fastest
+	delay := w.Fastest
 	if r.route.Pinned { // A stand-in's behaviour names a site even if it may ask any.
-		delay = w.soonest(r.behaviour)
+		delay = w.Soonest(r.behaviour)
 	}
 	if r.life.clockSetAt != keyset.Never {
 		next := w.SetAt(now-delay) + 1

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
@@ -19,8 +20,8 @@ type life struct {
 	clockSetAt int64
 	// sitesSilent is set while the resolver may run out of tries on sites that are out, and astray has the sites in
 	// a rift. These, data and relics may change at zoneChange.
-	data       dataState
-	relics     relics
+	data       root.DataState
+	relics     root.Relics
 	zoneChange int64
 	astray     uint64
 	// fetched has the keys of the image that may be only a helper's: see mayBeFetched.
@@ -90,10 +91,10 @@ func (r *Resolver) TimeoutsChange(now int64) int64 {
 func (r *Resolver) surveyRoot(now int64) {
 	var changes [4]int64
 	l, w := &r.life, r.World
-	l.data, changes[0] = w.dataAt(r.profile, now, !r.route.Pinned && !r.profile.WaitsForTCP)
-	l.astray, changes[1] = w.astray(r.profile, now)
-	l.sitesSilent, changes[2] = w.sitesSilent(r.profile, now)
-	l.relics, changes[3] = w.relicsAt(r.profile, now)
+	l.data, changes[0] = w.DataAt(r.profile, now, !r.route.Pinned && !r.profile.WaitsForTCP)
+	l.astray, changes[1] = w.Astray(r.profile, now)
+	l.sitesSilent, changes[2] = w.SitesSilent(r.profile, now)
+	l.relics, changes[3] = w.RelicsAt(r.profile, now)
 	l.zoneChange = slices.Min(changes[:])
 }
 
@@ -398,8 +399,8 @@ func (r *Resolver) reloadAnchors(now int64) {
 // resolver is known to have been running, and a hold-down ago at the least.
 func (r *Resolver) heldSince(now int64) int64 {
 	since := min(now-r.profile.AddHoldDown, r.behaviour.Observation(0).At)
-	for i, era := range r.World.eras[1:] {
-		if era.Published&^r.World.eras[i].Published != 0 && era.From > r.behaviour.Born {
+	for i, era := range r.World.Eras[1:] {
+		if era.Published&^r.World.Eras[i].Published != 0 && era.From > r.behaviour.Born {
 			return min(since, era.From)
 		}
 	}

@@ -3,6 +3,8 @@ package resolver
 import (
 	"cmp"
 	"slices"
+
+	"halvard.example/rollcall/internal/sim/root"
 )
 
 // There is one rule for shared caches. An upstream offers every DNSKEY RRset that it might return, and says if it might
@@ -61,7 +63,7 @@ func (all *Offers) list() []offer {
 
 // add puts an offer in the list. Of sets that differ only in their dates, the oldest and the newest stand for all.
 // A list that overflows offers SERVFAIL, which is at least as bad as what it leaves out.
-func (all *Offers) add(w *World, o offer) {
+func (all *Offers) add(w *root.World, o offer) {
 	if slices.Contains(all.list(), o) {
 		return
 	}
@@ -70,7 +72,7 @@ func (all *Offers) add(w *World, o offer) {
 	slices.SortFunc(list, func(a, b offer) int { return cmp.Compare(b, a) })
 	alike, middle := 0, 0
 	for i, other := range list {
-		if other.kind() == o.kind() && w.differOnlyInDates(other.set(), o.set()) {
+		if other.kind() == o.kind() && w.DifferOnlyInDates(other.set(), o.set()) {
 			alike++
 			if alike == 2 {
 				middle = i
@@ -86,11 +88,7 @@ func (all *Offers) add(w *World, o offer) {
 	copy(all[:], list)
 }
 
-func (w *World) differOnlyInDates(a, b int32) bool {
-	return w.eraOf[a] == w.eraOf[b] && w.Sets[a].Bytes == w.Sets[b].Bytes
-}
-
-func (all *Offers) addAll(w *World, others *Offers) {
+func (all *Offers) addAll(w *root.World, others *Offers) {
 	for _, o := range others.list() {
 		all.add(w, o)
 	}

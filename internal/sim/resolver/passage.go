@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -90,7 +91,7 @@ func (r *Resolver) passedOn() bool {
 // isRefused reports whether a cache gives an error for the set that it passes on, since its own copy has none of the
 // keys that sign that. Its anchors have no say until the copy expires.
 func (r *Resolver) isRefused(set *keyset.KeySet, lacks keyset.Keys, checksAll bool) bool {
-	by := signers(set)
+	by := root.SignersOf(set)
 	return by != 0 && by&^lacks == 0 && !r.store.Off && (checksAll || !r.disablesChecking())
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
@@ -95,7 +96,7 @@ func (r *Resolver) assumeTheWorse(image keyset.Keys, now int64) {
 		image &= r.behaviour.ImageAt(image, until)
 	}
 	learned := (r.store.Trusted | r.store.Pending) &^ image
-	if u := &r.evidence.unsure; signers(r.World.signedAt(now))&image != 0 {
+	if u := &r.evidence.unsure; root.SignersOf(r.World.SignedAt(now))&image != 0 {
 		u.ended |= learned
 		u.opaque = u.keys() != 0
 	} else if learned != 0 {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -17,7 +18,7 @@ import (
 func (r *Resolver) playPrelude(until int64) {
 	around, starts := r.Surroundings, r.starts
 	steady := r.SteadyCaches(until)
-	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true, Upstreams: steady}
+	r.Surroundings = Surroundings{World: r.World, Shares: r.World.Unloaded, Leaf: true, Upstreams: steady}
 	r.strays, r.Timers.Strays = strays{}, keyset.Never
 	r.halt()
 	if r.life.on {
@@ -41,7 +42,7 @@ func (r *Resolver) playLastStart(until int64) {
 	if started <= dawn {
 		at = -w.Calendar(0) - r.key.For(purposeAge).Below(0, beyondAnyPeriod)
 	}
-	earliest := w.earliestStart(until)
+	earliest := w.EarliestStart(until)
 	if r.startsWithWrongClock() { // The set of that start may be kept for long.
 		earliest = until - w.Prelude
 	}
@@ -71,8 +72,6 @@ func (r *Resolver) playLastStart(until int64) {
 	r.playWithoutRestarts(until - 1)
 }
 
-func (w *World) earliestStart(until int64) int64 { return until - w.ResignEvery - w.Sets[0].TTL }
-
 // comeUp is the first event of a prelude.
 func (r *Resolver) comeUp(now int64, boots bool) {
 	r.Consulted, r.losses = nothingConsulted, [Fetches]loss{}
@@ -88,18 +87,12 @@ func (r *Resolver) comeUp(now int64, boots bool) {
 // PreludeCue returns that of the first event, unless no stand-in can play the prelude of a dormant resolver.
 func (r *Resolver) PreludeCue(c *Class, until int64) (_ Cue, ok bool) {
 	ok = r.life.on && r.schedules.install == 0 && (until != lastBeforeStart || !r.hasUndatedState()) &&
-		abs(r.lastingError(r.World.earliestStart(until))-int64(c.clockOffset)) <= int64(c.clockDoubt) &&
+		abs(r.lastingError(r.World.EarliestStart(until))-int64(c.clockOffset)) <= int64(c.clockDoubt) &&
 		r.oldStranding(until) == stranding{}
 	if r.restarts.MeanGap > 0 || r.lastBoot(until) > dawn {
 		return lastStarted, ok
 	}
 	return keptRunning, ok && !r.startsWithWrongClock()
-}
-
-// PreludeFrom returns when such a prelude begins at the earliest, and whether the root answers all its queries.
-func (w *World) PreludeFrom(until int64) (from int64, calm bool) {
-	from = w.earliestStart(until)
-	return from, w.unloaded.NextRiskAnywhere(from) > until
 }
 
 // OpensFrom reports whether nothing but fetches is due in a prelude that has led to a shape from a dormant one.
@@ -179,7 +172,7 @@ func (r *Resolver) SteadyCaches(at int64) []Upstream {
 
 type steadyCache struct {
 	Upstream
-	world *World
+	world *root.World
 	at    int64
 }
 
@@ -187,19 +180,11 @@ type steadyCache struct {
 // So the clients of a cache are in step with it, in several trains if its probes renew each copy early.
 func (c *steadyCache) Answer(now int64, answer *UpstreamAnswer) {
 	c.Upstream.Answer(c.at, answer)
-	if served := int32(c.world.SetAt(now - c.world.fastest)); served < answer.Set {
+	if served := int32(c.world.SetAt(now - c.world.Fastest)); served < answer.Set {
 		answer.Set, answer.Offers = served, Offers{}
 	}
-	if answer.Set != NoSet && answer.Expires > now {
+	if answer.Set != root.NoSet && answer.Expires > now {
 		every, life := c.Renewal().of(c.world.Sets[answer.Set].TTL)
 		answer.Expires -= max(answer.Expires-life-now+every-1, 0) / every * every
 	}
-}
-
-// SteadyUntil returns when such an upstream may next give another set.
-func (w *World) SteadyUntil(now int64) int64 {
-	if next := w.SetAt(now-w.fastest) + 1; next < len(w.Sets) {
-		return w.Sets[next].From + w.fastest
-	}
-	return keyset.Never
 }

@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
@@ -13,9 +14,9 @@ import (
 func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	c, p := &r.cache, r.profile
 	first, secure := !c.filled, trouble == verdict.NoCause
-	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
+	unverified, next := !secure && got.set != root.NoSet, interval{c.probeRetry, c.probeRetry}
 	stalling := unverified && r.mayStall()
-	stalled := (stalling && c.stalling || got.set == NoSet && r.stallsAtRemoval(now)) && !r.yetToBeSeenProbing(now)
+	stalled := (stalling && c.stalling || got.set == root.NoSet && r.stallsAtRemoval(now)) && !r.yetToBeSeenProbing(now)
 	c.stalling = stalling
 	if stalled {
 		r.blame.missed |= r.supported &^ r.store.Trusted
@@ -52,7 +53,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	}
 	switch {
 	case first, byProbes, secure &&
-		(c.byProbes || !c.secure() || got.upstream != None && !r.World.eras[c.era].SameKeys(&r.World.Sets[got.set])),
+		(c.byProbes || !c.secure() || got.upstream != None && !r.World.Eras[c.era].SameKeys(&r.World.Sets[got.set])),
 		!secure && c.secure() && r.probeDisplaces(got):
 		if !byProbes {
 			lifetime = r.lifetime(now, got, trouble)
@@ -89,7 +90,7 @@ func (r *Resolver) stallsAtRemoval(now int64) bool {
 // probeDisplaces reports whether a probe that failed takes the cached set with it (failed_probe).
 func (r *Resolver) probeDisplaces(got *reply) bool {
 	rule := r.profile.FailedProbe
-	return rule == profile.EvictsCache || rule == profile.OverwritesCache && got.set != NoSet
+	return rule == profile.EvictsCache || rule == profile.OverwritesCache && got.set != root.NoSet
 }
 
 // interval is the time until the next probe: now, and the one that repeats. They differ as a signature nears its end.

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -23,7 +24,7 @@ func (r *Resolver) watchRace(before *rfc5011.Store, now int64) {
 		return
 	}
 	fastest, _ := r.delays()
-	for i, era := range r.World.eras {
+	for i, era := range r.World.Eras {
 		if onlyPendingSign(era, before) && !r.reached(now, era.From+fastest) {
 			r.noteRace(before, i, now)
 			return
@@ -35,14 +36,14 @@ func (r *Resolver) watchRace(before *rfc5011.Store, now int64) {
 func (r *Resolver) joinRace(now int64) {
 	w := r.World
 	fastest, _ := r.delays()
-	if i := int(w.eraOf[w.SetAt(now-fastest)]); r.profile.ProbeJitterPPB != 0 && onlyPendingSign(w.eras[i], &r.store) {
+	if i := int(w.EraOf[w.SetAt(now-fastest)]); r.profile.ProbeJitterPPB != 0 && onlyPendingSign(w.Eras[i], &r.store) {
 		r.noteRace(&r.store, i, now)
 	}
 	r.watchRace(&r.store, now)
 }
 
 func onlyPendingSign(set *keyset.KeySet, anchors *rfc5011.Store) bool {
-	return signers(set)&anchors.Pending != 0 && signers(set)&anchors.Trusted == 0
+	return root.SignersOf(set)&anchors.Pending != 0 && root.SignersOf(set)&anchors.Trusted == 0
 }
 
 // noteRace notes that of an era, if it begins before the next probe is sure to have come. If the hold-down has longer
@@ -50,8 +51,8 @@ func onlyPendingSign(set *keyset.KeySet, anchors *rfc5011.Store) bool {
 func (r *Resolver) noteRace(anchors *rfc5011.Store, era int, now int64) {
 	w := r.World
 	fastest, _ := r.delays()
-	from, keys := max(w.eras[era].From+fastest, now), signers(w.eras[era])&anchors.Pending
-	interval := r.probeInterval(r.probedTTL(w.Sets[max(w.firstOfEra[era]-1, 0)].TTL), keyset.Never)
+	from, keys := max(w.Eras[era].From+fastest, now), root.SignersOf(w.Eras[era])&anchors.Pending
+	interval := r.probeInterval(r.probedTTL(w.Sets[max(w.FirstOfEra[era]-1, 0)].TTL), keyset.Never)
 	if !r.reached(now, from-interval) {
 		return
 	}
@@ -65,7 +66,7 @@ func (r *Resolver) noteRace(anchors *rfc5011.Store, era int, now int64) {
 		return
 	}
 	// A probe in the race may cost it its last anchor. That shows only after the race, so in no earlier phase.
-	if anchors.Trusted&^w.revokedBefore(era, to-fastest) == 0 {
+	if anchors.Trusted&^w.RevokedBefore(era, to-fastest) == 0 {
 		to = keyset.Never
 	}
 	switch c := &r.evidence.unsure.race; {
@@ -75,16 +76,6 @@ func (r *Resolver) noteRace(anchors *rfc5011.Store, era int, now int64) {
 		c.To = max(c.To, to)
 	}
 	r.scheduleLife(now)
-}
-
-// revokedBefore returns the keys that are revoked in an era, or in a later one that begins before a moment.
-func (w *World) revokedBefore(era int, moment int64) (keys keyset.Keys) {
-	for _, set := range w.eras[era:] {
-		if set.From < moment {
-			keys |= set.Revoked
-		}
-	}
-	return keys
 }
 
 // mayHaveSeenLater returns by how much it may have first seen some keys later than it did, given when their hold-down
@@ -98,7 +89,7 @@ func (r *Resolver) mayHaveSeenLater(keys keyset.Keys, ends, interval int64) int6
 		}
 	}
 	_, slowest := r.delays()
-	latest := w.publishedSince(keys, int(w.eraOf[w.SetAt(seen)])) + slowest + interval
+	latest := w.PublishedSince(keys, int(w.EraOf[w.SetAt(seen)])) + slowest + interval
 	if latest < seen {
 		latest = seen + 2*(interval-meanInterval(r.profile, interval))
 	}

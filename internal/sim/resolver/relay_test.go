@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
@@ -104,7 +105,7 @@ func TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften(t *testing.T) {
 		pop := must.Have(population.Parse("population.yaml", []byte(twoCaches+"software: dnsmasq, anchors: [A, B]}")))
 		timeline := must.Have(keyset.Build(p))
 		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
-		around := resolver.Surroundings{World: resolver.NewWorld(roster.Timeline())}
+		around := resolver.Surroundings{World: root.NewWorld(roster.Timeline())}
 		around.Shares = must.Have(reference.Rehearse(t.Context(), timeline, roster)).Shares
 		actors := startAll(roster, around)
 		for client := actors[len(actors)-1]; client.Next() < timeline.End; {

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 )
 
 // This file says what else a resolver may be sending to the root: because it is in doubt itself, through another of its
@@ -25,19 +26,19 @@ type Relays struct {
 	maxReply int32
 }
 
-func (r *Relays) sitesIn(w *World) uint64 {
-	sites := r.sites & (1<<w.Arrived(w.lasts.From+1) - 1)
+func (r *Relays) sitesIn(w *root.World) uint64 {
+	sites := r.sites & (1<<w.Arrived(w.Lasts.From+1) - 1)
 	if sites != r.sites {
 		sites |= 1 << w.Mirrored()
 	}
 	if r.roams {
-		sites |= w.openSites
+		sites |= w.OpenSites
 	}
 	return sites
 }
 
 // RelaysOf follows a behaviour's caches up to the root, through each of their candidates.
-func (w *World) RelaysOf(caches []int, cacheAt func(int) (*population.Resolver, error)) (Relays, error) {
+func RelaysOf(w *root.World, caches []int, cacheAt func(int) (*population.Resolver, error)) (Relays, error) {
 	const leastBuffer = 512
 	type hop struct {
 		cache int
@@ -86,13 +87,13 @@ func (w *World) RelaysOf(caches []int, cacheAt func(int) (*population.Resolver, 
 }
 
 // WayToRoot returns the relays that count for a behaviour in a lottery, and whether it can load the root at all.
-func (w *World) WayToRoot(
-	b *population.Behaviour, lottery load.Lottery, cacheAt func(int) (*population.Resolver, error),
+func WayToRoot(
+	w *root.World, b *population.Behaviour, lottery load.Lottery, cacheAt func(int) (*population.Resolver, error),
 ) (relays Relays, loads bool, err error) {
 	if len(b.Upstreams) == 0 {
 		return relays, true, nil
 	}
-	relays, err = w.RelaysOf(b.Upstreams, cacheAt)
+	relays, err = RelaysOf(w, b.Upstreams, cacheAt)
 	return relays, b.ForwardFirst || relays.known || lottery.Most && (relays.sites != 0 || relays.roams), err
 }
 

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -130,7 +131,7 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 	var got reply
 	r.takeReply(answer, cache, now, &got)
 	// The copy of an only cache is no matter of luck: the client's own expires with it.
-	if len(r.Upstreams) > 1 && got.set != NoSet {
+	if len(r.Upstreams) > 1 && got.set != root.NoSet {
 		r.weighSet(&h, &got, now)
 	}
 	if answer.Offers.empty() {
@@ -155,7 +156,7 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 		default:
 			rejected = r.weighSet(&h, &got, now)
 			f.firstReplies = f.firstReplies || rejected && kind == firstReply
-			if r.storesUnchecked() && kind == relayedSet && isUnsound(&r.World.Sets[got.set]) {
+			if r.storesUnchecked() && kind == relayedSet && root.IsUnsound(&r.World.Sets[got.set]) {
 				f.risks |= verdict.SetOf(verdict.BadSignatures) // It would keep that one for the whole TTL.
 			}
 		}
@@ -224,14 +225,14 @@ func (r *Resolver) weighSet(h *harm, got *reply, now int64) (rejected bool) {
 			_, snag := r.firstToCarry(set, now, got)
 			h.refusal |= verdict.SetOf(snag)
 		}
-	case isUnsound(set):
+	case root.IsUnsound(set):
 		bogus = verdict.SetOf(verdict.BadSignatures)
 	case r.findsExpired(set, now):
 		bogus = verdict.SetOf(verdict.SignatureExpired)
 		if r.atLeast(Expiration, set, now, -r.clock.late) {
 			bogus = verdict.SetOf(verdict.ClockError)
 		}
-	case signers(set)&r.sureAnchors() != 0:
+	case root.SignersOf(set)&r.sureAnchors() != 0:
 		if r.cannotVerifyZone(set, now) {
 			h.staleZSK = verdict.SetOf(verdict.StaleZSK)
 		}

@@ -200,7 +200,7 @@ func (r *Resolver) packFetch(kind Event, f *running) bool {
 	f.answered, f.backsOff = o.trouble == verdict.NoCause, o.backsOff
 	usual := Errand{route: r.route, asksOn: r.asksInTurn(), backsOff: o.backsOff}
 	if o.pending {
-		differ, _ := keyset.Within(r.World.detours(r.isPunctual()), o.began)
+		differ, _ := keyset.Within(r.World.Detours(r.isPunctual()), o.began)
 		return o.drawn && o.snag == verdict.Overload && o.Errand == usual && !differ
 	}
 	return o.drawn && o.snag == verdict.Overload
@@ -239,7 +239,7 @@ func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
 	}
 	r.assumeUndated(s, everywhere)
 	if r.life.layout > 0 {
-		r.inhabit(r.Layout(r.World).lasts.From)
+		r.inhabit(r.Layout(r.World).Lasts.From)
 	}
 	r.unpackTimes(&u.diary)
 	r.unpackDates(&u.diary, s)

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -58,7 +59,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 		s.Awaited, s.MayHoldOthers = r.observedKeys(), r.evidence.open
 	}
 	s.Doubt = r.whyInDoubt()
-	if r.seen != NoSet {
+	if r.seen != root.NoSet {
 		s.Seen = &r.World.Sets[r.seen]
 	}
 	return s

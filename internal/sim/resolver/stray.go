@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -63,13 +64,13 @@ func (r *Resolver) straySources() (s straySources) {
 		s.wholeTTL, s.expiredFor = ttl, p.CappedTTL(ttl)
 		s.byClock, s.mends = !keeps, r.life.mends
 	}
-	mayLapse := r.World.everFrozen != 0 || max(r.clock.offset, 0)+r.clock.wander > r.World.margins[0].seconds
+	mayLapse := r.World.EverFrozen != 0 || max(r.clock.offset, 0)+r.clock.wander > r.World.Margins[0].Seconds
 	if mayLapse && r.keepsLapsedSet() {
 		s.lapsedFor, s.mends = p.CappedTTL(math.MaxInt32), r.life.mends
 	}
 	s.relay = f.relay
 	if s != (straySources{}) {
-		s.sites = cmp.Or(r.sites(), r.World.openSites)
+		s.sites = cmp.Or(r.sites(), r.World.OpenSites)
 	}
 	return s
 }
@@ -116,7 +117,7 @@ func (r *Resolver) listStrays(now int64) {
 		c := r.lastingClock(now)
 		r.offerStrays(keptSet, s.sites, now, func(served keyset.Span, set *keyset.KeySet) keyset.Span {
 			lapses := c.accepts(set).To
-			if isUnsound(set) || served.To <= min(lapses-c.late, set.Expiration+1) {
+			if root.IsUnsound(set) || served.To <= min(lapses-c.late, set.Expiration+1) {
 				return keyset.Span{}
 			}
 			gone := min(served.To, lapses-1) + min(set.TTL, s.lapsedFor)
@@ -142,7 +143,7 @@ func (r *Resolver) offerStrays(
 	w, next := r.World, &r.Timers.Strays
 	for ; sites != 0; sites &= sites - 1 {
 		site := &w.Served[bits.TrailingZeros64(sites)]
-		for _, s := range site.Stretches[site.At(now-w.longestTTL):] {
+		for _, s := range site.Stretches[site.At(now-w.LongestTTL):] {
 			if s.From >= *next {
 				break
 			}
@@ -191,7 +192,7 @@ func (r *Resolver) wholeTTL() int32 {
 func (r *Resolver) startedOverExpiringSet() bool {
 	w := r.World
 	for i := range w.Served {
-		replaced := w.Served[i].between(max(r.started-w.longestTTL, keyset.Always), r.started)
+		replaced := w.Served[i].Between(max(r.started-w.LongestTTL, keyset.Always), r.started)
 		for _, s := range replaced[:len(replaced)-1] {
 			set := &w.Sets[s.Set]
 			if set.Signers != 0 && set.Expiration < s.To+set.TTL && r.started < s.To+r.profile.CappedTTL(set.TTL) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/profile"
 )
 
@@ -21,7 +22,7 @@ func TestEachCacheAboveAResolverIsFollowedOnce(t *testing.T) {
 		visits++
 		return &population.Resolver{Behaviours: []population.Behaviour{below(index/2 + 1)}}, nil
 	}
-	_, err := new(unplayed).follow(new(World), new(below(0)), cacheAt, map[int]bool{})
+	_, err := new(unplayed).follow(new(root.World), new(below(0)), cacheAt, map[int]bool{})
 	if err != nil || visits != 2*tiers {
 		t.Errorf("%d visits: %v", visits, err)
 	}

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -162,7 +163,7 @@ func (r *Resolver) aim(f *outcome, kind Event, g *load.Regime) (site, like int) 
 	if f.try < f.first || (f.try-f.first)%2 == 0 {
 		return int(f.route.Home), like
 	}
-	turns := r.key.For(purposeSite)
+	turns := r.key.For(root.PurposeSite)
 	if f.drawn {
 		turns = r.lots(kind).Key(f.began)
 	}
@@ -172,7 +173,7 @@ func (r *Resolver) aim(f *outcome, kind Event, g *load.Regime) (site, like int) 
 // askOn returns the first site, from a given one on, whose reply the resolver accepts. It asks those before it too.
 // If it would reject them all, it stays at the given one.
 func (r *Resolver) askOn(f *outcome, kind Event, g *load.Regime, site int, tell telling) int {
-	differ, until := keyset.Within(r.World.discord, f.began)
+	differ, until := keyset.Within(r.World.Discord, f.began)
 	r.changesAt(until)
 	mayAsk := func(other int) bool { return g.Sites[other].Share > 0 && g.Sites[other].Out&load.OverUDP == 0 }
 	if !differ || !mayAsk(site) {

@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -43,7 +44,7 @@ var purposeRefresh = draw.NewPurpose("anchor refresh")
 func (r *Resolver) see(set int32) {
 	r.seen = set
 	if r.behaviour.RepairAfter > 0 || r.prospects.repaired {
-		r.upkeep.signers = signers(&r.World.Sets[set])
+		r.upkeep.signers = root.SignersOf(&r.World.Sets[set])
 	}
 }
 
@@ -160,7 +161,7 @@ func (r *Resolver) wantedKeys() keyset.Keys {
 // repair puts the signing keys into the image and the stored state, and restarts the daemon.
 func (r *Resolver) repair(now int64) {
 	had := r.store.Trusted
-	r.addKeys(r.wantedKeys() | signers(&r.World.Sets[r.World.SetAt(now)]))
+	r.addKeys(r.wantedKeys() | root.SignersOf(&r.World.Sets[r.World.SetAt(now)]))
 	if late := &r.upkeep.late; late.doubt != verdict.NoCause {
 		late.keys |= r.store.Trusted &^ had
 	}
@@ -195,7 +196,7 @@ func (r *Resolver) anchorsNewerThan(set *keyset.KeySet, now int64) keyset.Keys {
 		return 0
 	}
 	r.unrepeatable()
-	return unlisted & w.publishedAt(now)
+	return unlisted & w.PublishedAt(now)
 }
 
 func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
@@ -205,7 +206,7 @@ func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
 // isSeenRestored reports whether the awaited observation confirms that a helper gives it back an initial signer of a
 // set at a start: it shows every key that the helper would install.
 func (r *Resolver) isSeenRestored(set *keyset.KeySet) bool {
-	return r.evidence.open && r.behaviour.AnchorRefresh.AtStart && signers(set)&r.World.InitialSigners != 0 &&
+	return r.evidence.open && r.behaviour.AnchorRefresh.AtStart && root.SignersOf(set)&r.World.InitialSigners != 0 &&
 		set.Published&^r.observedKeys() == 0
 }
 
@@ -245,7 +246,7 @@ func (r *Resolver) newKeys(set *keyset.KeySet) (keys keyset.Keys, verified bool)
 	if r.tracksKeys() || r.evidence.awaited || r.behaviour.State == population.Lost {
 		return 0, false
 	}
-	return set.Published & r.supported &^ (r.store.Trusted | r.store.Revoked), signers(set)&r.store.Trusted != 0
+	return set.Published & r.supported &^ (r.store.Trusted | r.store.Revoked), root.SignersOf(set)&r.store.Trusted != 0
 }
 
 // helperDue returns the time from which a run of the helper would change something while a set is served.
@@ -263,7 +264,7 @@ func (r *Resolver) helperDue(set *keyset.KeySet) int64 {
 }
 
 func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
-	usable, deleted := signers(set)&r.supported, r.store.Off && r.store.Revoked != 0
+	usable, deleted := root.SignersOf(set)&r.supported, r.store.Off && r.store.Revoked != 0
 	return usable != 0 && usable&r.store.Trusted == 0 && !deleted
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -57,7 +58,7 @@ type UpstreamState struct {
 }
 
 // Undated names each set by the first with the same keys. A Leaf tells such sets apart only by their measures.
-func (s UpstreamState) Undated(w *World) UpstreamState {
+func (s UpstreamState) Undated(w *root.World) UpstreamState {
 	for i, o := range s.Offers.list() {
 		s.Offers[i] = offerOf(o.kind(), w.FirstLike(o.set()))
 	}
@@ -123,7 +124,7 @@ func (r *Resolver) HandOn(set int32) { r.handsOn = set }
 
 // Answer is what the resolver answers as a shared cache.
 func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
-	*answer = UpstreamAnswer{Set: NoSet}
+	*answer = UpstreamAnswer{Set: root.NoSet}
 	r.describeUpstream(&answer.UpstreamState)
 	f, trouble := &r.forwarding, r.cache.trouble
 	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.unreadable()
@@ -189,7 +190,7 @@ func (r *Resolver) passOn(answer *UpstreamAnswer, now int64) {
 	r.particular() // Other members get the sets that their caches hold.
 	answer.Set, answer.Expires = r.served(int(answer.Home), now), keyset.Never
 	answer.Offers = Offers{}
-	differ, until := keyset.Within(r.World.discord, now)
+	differ, until := keyset.Within(r.World.Discord, now)
 	r.changesAt(until)
 	if !differ || !answer.Roams {
 		return
@@ -248,8 +249,8 @@ func (r *Resolver) describeUpstream(s *UpstreamState) {
 	s.CookieBytes = max(s.CookieBytes, uint8(p.CookieBytes))
 	if len(r.Upstreams) == 0 {
 		for _, site := range r.rootServers() {
-			s.MaxReply, s.CookieBytes = min(s.MaxReply, uint16(site.maxReply)), max(s.CookieBytes, uint8(site.cookie))
-			s.OmitsCookies = s.OmitsCookies || site.cookie == 0
+			s.MaxReply, s.CookieBytes = min(s.MaxReply, uint16(site.MaxReply)), max(s.CookieBytes, uint8(site.Cookie))
+			s.OmitsCookies = s.OmitsCookies || site.Cookie == 0
 		}
 	} else if f.passes {
 		s.MaxReply = min(s.MaxReply, f.maxReply)

@@ -3,6 +3,7 @@ package resolver
 import (
 	"math/bits"
 
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -10,7 +11,7 @@ import (
 // validate shows a reply to the anchors, and returns why it cannot be used, if it cannot.
 func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.weighOldKeys(got, now)
-	if got.set == NoSet {
+	if got.set == root.NoSet {
 		r.missKeys(now)
 		return got.trouble
 	}
@@ -46,11 +47,11 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.weighOffers(now)
 	}
 	e := &r.evidence
-	e.assumed = e.awaited && e.assumed || got.timely && r.mayHaveSigner(set) && signers(set)&r.sureAnchors() == 0
+	e.assumed = e.awaited && e.assumed || got.timely && r.mayHaveSigner(set) && root.SignersOf(set)&r.sureAnchors() == 0
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
-	case isUnsound(set):
+	case root.IsUnsound(set):
 		return verdict.BadSignatures
 	case !got.timely && !r.atLeast(Expiration, set, now, -r.clock.late):
 		return verdict.SignatureExpired
@@ -73,20 +74,17 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 // scrubs reports whether the program drops some of a set's RRSIGs. Which, depends on their order (most_signatures).
 func (r *Resolver) scrubs(set *keyset.KeySet) bool {
 	room := r.profile.MostSignatures - bits.OnesCount32(uint32(set.Signers))
-	if r.profile.MostSignatures == 0 || room >= len(r.World.cosigning) {
+	if r.profile.MostSignatures == 0 || room >= len(r.World.Cosigning) {
 		return false
 	}
 	r.thisSet()
-	for _, span := range r.World.cosigning {
+	for _, span := range r.World.Cosigning {
 		if span.Contains(set.From) {
 			room--
 		}
 	}
 	return room < 0
 }
-
-// isUnsound reports whether no key signs a set. A revoked one vouches only for its revocation (RFC 5011 section 2.1).
-func isUnsound(set *keyset.KeySet) bool { return set.Signers&^set.Revoked == 0 }
 
 // notSureToSee returns the disputed keys that its anchors take a set to lack. A signer that it has stored does not go
 // missing so, unless this is the set from which it makes its state.
@@ -109,7 +107,8 @@ func (r *Resolver) mayHaveSigner(set *keyset.KeySet) bool {
 // lacksAlgorithm reports whether the program insists on the algorithm of one of some anchors, and none of them signs a
 // set with that (needs_every_algorithm).
 func (r *Resolver) lacksAlgorithm(anchors keyset.Keys, set *keyset.KeySet) bool {
-	return r.profile.NeedsEveryAlgorithm && r.World.algorithmsOf(anchors) != r.World.algorithmsOf(anchors&signers(set))
+	w := r.World
+	return r.profile.NeedsEveryAlgorithm && w.AlgorithmsOf(anchors) != w.AlgorithmsOf(anchors&root.SignersOf(set))
 }
 
 // observe applies RFC 5011 section 4 to a fetched set (client_fetches_are_seen, learns_only_what_it_writes).

@@ -1,70 +1,9 @@
 package resolver
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 )
-
-// A site serves its zone data along with its key set. So a roll of the zone-signing keys reaches a frozen or slow site
-// late, and meanwhile that differs from the others.
-
-// A rift is a time in which such a site's key set cannot verify the other sites' data, or their set its data.
-// It lasts beyond its span, for as long as what came from that site is cached.
-type rift struct {
-	keyset.Span
-	site int
-	ttl  int64
-}
-
-func (w *World) findRifts() {
-	w.firstFreeze = keyset.Never
-	for i := range w.Sites {
-		site := &w.Sites[i]
-		if site.Share > 0 {
-			w.openSites |= 1 << i
-		}
-		add := func(stale keyset.Span, signed, ttl int64) {
-			if from := max(stale.From, signed+w.fastest); from < stale.To+ttl && from < w.End {
-				w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: stale.To}, i, ttl})
-			}
-		}
-		for _, frozen := range site.Frozen {
-			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
-			w.firstFreeze, w.everFrozen = min(w.firstFreeze, frozen.From), w.everFrozen|1<<i
-			copied := site.Newest(frozen.From - 1)
-			sets := w.Sets[w.SetAt(copied):]
-			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
-			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
-				add(frozen, sets[k].From, w.DataTTL)
-			}
-		}
-		if site.Propagation > w.fastest+harmlessLag {
-			for _, s := range w.Served[i].Stretches {
-				add(s.Span, w.Sets[s.Set].ZoneUntil, w.Sets[s.Set].TTL)
-			}
-		}
-	}
-}
-
-// anySlow reports whether some site is well behind another at all times.
-func (w *World) anySlow() bool { return w.slowest > w.fastest+harmlessLag }
-
-// astray returns a bit for each site that is in a rift for a program, and when that may change.
-func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64) {
-	until = keyset.Never
-	for _, rift := range w.rifts {
-		switch end := rift.To + p.CappedTTL(rift.ttl); {
-		case now < rift.From:
-			until = min(until, rift.From)
-		case now < end:
-			sites, until = sites|1<<rift.site, min(until, end)
-		}
-	}
-	return sites, until
-}
 
 // sites returns a bit for each root site from which it may get anything. An opaque cache adds none.
 func (r *Resolver) sites() uint64 {
@@ -79,25 +18,14 @@ func (r *Resolver) rootSites() uint64 {
 	if r.route.Pinned {
 		return 1 << r.route.Home
 	}
-	return r.World.openSites
-}
-
-// sitesAskedBy returns a bit for each site that a behaviour may come to ask itself.
-func (w *World) sitesAskedBy(b *population.Behaviour) uint64 {
-	switch {
-	case len(b.Upstreams) > 0 && !b.ForwardFirst:
-		return 0
-	case b.Site == population.None:
-		return w.openSites
-	}
-	return 1 << w.pinOf(b)
+	return r.World.OpenSites
 }
 
 // delays returns the least and the greatest propagation delay of its sites.
 func (r *Resolver) delays() (fastest, slowest int64) {
 	w, sites := r.World, r.sites()
-	if !w.anySlow() || sites == 0 {
-		return w.fastest, w.slowest
+	if !w.AnySlow() || sites == 0 {
+		return w.Fastest, w.Slowest
 	}
 	fastest = keyset.Never
 	for i := range w.Sites {
@@ -153,8 +81,8 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	dataTTL := r.profile.CappedTTL(w.DataTTL)
 	fastest, slowest := r.delays()
 	ago := slowest + dataTTL
-	if sites := r.sites(); sites != 0 && sites&^w.everFrozen == 0 { // Otherwise one always has the new data.
-		ago += w.longestFreeze
+	if sites := r.sites(); sites != 0 && sites&^w.EverFrozen == 0 { // Otherwise one always has the new data.
+		ago += w.LongestFreeze
 	}
 	signed, recently, soon := r.zoneSigned(set, now, ago, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
 	// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
@@ -181,7 +109,7 @@ func (r *Resolver) signedBy(set *keyset.KeySet) keyset.Span {
 	return r.World.ZoneSigned(set, r.profile.Algorithms.Has)
 }
 
-func (r *Resolver) readsEveryZSK() bool { return r.World.zoneAlgorithms&^r.profile.Algorithms == 0 }
+func (r *Resolver) readsEveryZSK() bool { return r.World.ZoneAlgorithms&^r.profile.Algorithms == 0 }
 
 // zoneSigned returns signedBy, and whether that began less than so long ago, and ends less than so far ahead.
 func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {

@@ -110,7 +110,7 @@ func (t *Troupe) callPortion(portion Portion, c *call) error {
 		}
 		for k := range drawn.Behaviours {
 			b := &drawn.Behaviours[k]
-			_, loads, err := t.Root.WayToRoot(b, t.Lottery, t.Roster.Cache)
+			_, loads, err := resolver.WayToRoot(t.Root.World, b, t.Lottery, t.Roster.Cache)
 			if err != nil {
 				return err
 			}

@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 )
@@ -55,7 +55,7 @@ func TestAStockChangesNoShare(t *testing.T) {
 		}
 		p, people := inputs[seed%3].Load(t)
 		roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
-		root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
+		root := fastforward.NewRoot(root.NewWorld(roster.Timeline()))
 		config := troupe.Config{
 			Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End,
 			Size: roster.Shards(), Threads: 2, Room: 1 << 28,

@@ -124,7 +124,7 @@ func (p *part) bring(a *actor, base *fastforward.Runner) error {
 		for _, met := range player.Caches() {
 			caches = append(caches, int(met.Index))
 		}
-		relays, err = p.Root.RelaysOf(caches, p.Roster.Cache)
+		relays, err = resolver.RelaysOf(p.Root.World, caches, p.Roster.Cache)
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	player.Connect(&p.log, relays, from)

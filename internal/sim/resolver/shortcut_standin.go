@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -32,7 +33,7 @@ type StandIn struct {
 
 // Part is what a StandIn plays: one event of any member of a Class that has some Shape and asks some site first.
 type Part struct {
-	World     *World
+	World     *root.World
 	Upstreams []Upstream
 	Class     *Class
 	Shape     *Shape

@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -42,7 +43,7 @@ type CacheAt func(index int) (*population.Resolver, error)
 
 // Expect tells the Account of the behaviour that comes next. Without keeperOf it is good only for what that Keeps.
 func (c *Account) Expect(
-	w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf,
+	w *root.World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf,
 ) error {
 	if c == nil {
 		return nil
@@ -59,7 +60,7 @@ func (c *Account) Expect(
 
 // follow notes the learners from a behaviour upwards, and returns a bit for each site that any on the way may ask.
 func (u *unplayed) follow(
-	w *World, b *population.Behaviour, cacheAt CacheAt, seen map[int]bool,
+	w *root.World, b *population.Behaviour, cacheAt CacheAt, seen map[int]bool,
 ) (sites uint64, _ error) {
 	u.longestPause = max(u.longestPause, b.Profile.BogusTTL, b.Profile.RetryWhenFailing)
 	u.longestFetch = max(u.longestFetch, LongestFetchOf(b))
@@ -67,8 +68,8 @@ func (u *unplayed) follow(
 	if tracksKeys(b) {
 		u.learners = append(u.learners, b)
 	}
-	for _, w := range w.layouts {
-		sites |= w.sitesAskedBy(b)
+	for _, w := range w.Worlds {
+		sites |= w.SitesAskedBy(b)
 	}
 	for _, index := range b.Upstreams {
 		if seen[index] {
@@ -128,14 +129,14 @@ func (c *Account) unplayedPart(r *Resolver, span keyset.Span) keyset.Span {
 }
 
 // standsUntil returns until when the record has how the resolver stands in its next span of running time.
-// A failure stands if any of it is sure to come whatever is dropped: see moved.go and spared.go.
+// A failure stands if any of it is sure to come whatever is dropped: see account_moved.go and account_spared.go.
 func (c *Account) standsUntil(r *Resolver, span keyset.Span) int64 {
 	u, s := &c.unplayed, &c.failure
 	w := r.World
 	if s.unlearned == 0 {
 		u.wanted = 0
 	} else if u.wanted == 0 {
-		u.wanted = signers(w.signedAt(span.From))
+		u.wanted = root.SignersOf(w.SignedAt(span.From))
 	}
 	u.sure = keyset.Span{}
 	if !s.Cause.IsFailure() || s.Cause == verdict.PacketLoss {
@@ -145,12 +146,12 @@ func (c *Account) standsUntil(r *Resolver, span keyset.Span) int64 {
 		}
 		return span.From
 	}
-	ttl := w.signedAt(span.From).TTL
+	ttl := w.SignedAt(span.From).TTL
 	from, repaired := c.latestStart(span, ttl), c.mayBeRepaired(r, span, ttl)
 	if max(from, u.From) >= span.To {
 		return span.From
 	}
-	until := min(w.leftOverFrom(span, ttl+u.longestPause), u.mayHaveLearned(w, s.unlearned, span))
+	until := min(w.LeftOverFrom(span, ttl+u.longestPause), u.mayHaveLearned(w, s.unlearned, span))
 	sure := c.unmoved(r, keyset.Span{From: from, To: span.To}, ttl)
 	sure.To = min(sure.To, until, repaired)
 	if sure.From >= sure.To {

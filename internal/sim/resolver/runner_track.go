@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -57,7 +58,7 @@ type Track struct {
 	Events int64
 
 	automaton Automaton
-	world     *World
+	world     *root.World
 	shares    *load.Shares
 	// A Runner writes the second of each event to now, and has none from end on. The log may move that.
 	now, end *int64
@@ -96,8 +97,8 @@ func NewTrack(a Automaton, now, end *int64) *Track {
 }
 
 // Lay readies the track for a Runner that has told its log of nothing yet. The log may be nil.
-func (t *Track) Lay(w *World, shares *load.Shares, log *load.Log, u *Runner) {
-	w = w.during(u.Next())
+func (t *Track) Lay(w *root.World, shares *load.Shares, log *load.Log, u *Runner) {
+	w = w.During(u.Next())
 	if t.world != w || t.shares != shares || t.punctual != u.punctual {
 		t.world, t.shares = w, shares
 		t.punctual, t.agreed = u.punctual, keyset.Span{}
@@ -220,7 +221,7 @@ func (t *Track) findWay(u *Runner, now moment) bool {
 // findAccord moves agreed to the time before the first of the detours that is not over, and reports whether that holds
 // a second.
 func (t *Track) findAccord(now int64) bool {
-	detours := t.world.detours(t.punctual)
+	detours := t.world.Detours(t.punctual)
 	t.detour = sort.Search(len(detours), func(i int) bool { return detours[i].To > now })
 	t.agreed = keyset.Span{From: keyset.Always, To: keyset.Never}
 	if t.detour > 0 {
@@ -236,10 +237,10 @@ func (t *Track) findAccord(now int64) bool {
 // A start may change the anchors first.
 func (t *Track) acceptsAnySite(u *Runner, now moment) bool {
 	w := t.world
-	if !u.punctual || now == u.restart || now == u.single || int64(now)+u.LongestFetch() >= w.quarrels[t.detour].To {
+	if !u.punctual || now == u.restart || now == u.single || int64(now)+u.LongestFetch() >= w.Quarrels[t.detour].To {
 		return false
 	}
 	_, shape := t.automaton.Node(u.Node)
 	isUntrusted := func(signers keyset.Keys) bool { return signers&shape.state.store.Trusted == 0 }
-	return !slices.ContainsFunc(w.vouchers[t.detour], isUntrusted)
+	return !slices.ContainsFunc(w.Vouchers[t.detour], isUntrusted)
 }

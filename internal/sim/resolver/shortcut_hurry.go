@@ -18,9 +18,9 @@ func (r *Resolver) isHurried() bool {
 		return r.standIn.hurried
 	}
 	w, c := r.World, &r.clock
-	meetsEnds := r.meetsEnds() || len(r.Upstreams) > 0 && c.offset > w.spare // Its cache may keep a set for longer.
+	meetsEnds := r.meetsEnds() || len(r.Upstreams) > 0 && c.offset > w.Spare // Its cache may keep a set for longer.
 	return meetsEnds && r.allLostPPB == 0 && !r.startsWithWrongClock() &&
-		c.slowestSafe(w, w.fastest) <= c.offset && c.offset < w.spare+w.Sets[0].TTL+c.late
+		c.slowestSafe(w, w.Fastest) <= c.offset && c.offset < w.Spare+w.Sets[0].TTL+c.late
 }
 
 // onlyBounds reports whether it is the stand-in of such resolvers.

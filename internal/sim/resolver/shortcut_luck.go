@@ -25,7 +25,7 @@ func (r *Resolver) NextRisk(now int64) int64 {
 // unanswered, or the span's end.
 func (r *Resolver) nextRiskInDiscord(span keyset.Span) int64 {
 	for risk := keyset.Always; span.From < span.To; {
-		differ, until := keyset.Within(r.World.detours(r.isPunctual()), span.From)
+		differ, until := keyset.Within(r.World.Detours(r.isPunctual()), span.From)
 		if differ && risk < span.From {
 			risk = r.Shares.NextRiskAnywhere(span.From)
 		}
@@ -110,7 +110,7 @@ func (r *Resolver) straightWay(now int64) (load.Way, int64) {
 		return s.way, s.To
 	}
 	if now < s.From || s.regime == nil {
-		s.discord = r.World.detours(r.isPunctual())
+		s.discord = r.World.Detours(r.isPunctual())
 	}
 	for len(s.discord) > 0 && s.discord[0].To <= now {
 		s.discord = s.discord[1:]

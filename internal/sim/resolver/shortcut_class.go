@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -101,11 +102,11 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 // none. There is no such range if it rejects them for a part of each signing cycle.
 func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 	w, c := r.World, &r.clock
-	safe := c.slowestSafe(w, w.fastest)
+	safe := c.slowestSafe(w, w.Fastest)
 	for _, errors := range [...]Range{
 		r.farBehind(),
 		{max(safe, -furthest) + 2, min(r.spare(), furthest) - coarse},
-		{w.validity + c.late + coarse, furthest},
+		{w.Validity + c.late + coarse, furthest},
 	} {
 		if errors.Least < offset-c.wander && offset+c.wander < errors.Most {
 			return errors, true
@@ -117,7 +118,7 @@ func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 // farBehind returns the errors with which a clock usually finds every set too new.
 func (r *Resolver) farBehind() Range {
 	w := r.World
-	return Range{-furthest, r.clock.slowestSafe(w, w.fastest) - w.ResignEvery - w.slowest - w.longestTTL - coarse}
+	return Range{-furthest, r.clock.slowestSafe(w, w.Fastest) - w.ResignEvery - w.Slowest - w.LongestTTL - coarse}
 }
 
 // meetsEnds reports whether, in each signing cycle, signatures end sooner by its clock than its copy would.
@@ -126,20 +127,20 @@ func (r *Resolver) meetsEnds() bool {
 	if r.behaviour.ClockSetAfter > 0 {
 		offset = 0
 	}
-	return offset > r.spare() && offset < r.World.validity
+	return offset > r.spare() && offset < r.World.Validity
 }
 
 // spare returns how far its clock may be ahead without that.
 func (r *Resolver) spare() int64 {
 	w := r.World
 	if p := r.profile; !r.tracksKeys() || p.ProbeIgnoresExpiry || p.ProbeUsesCappedTTL {
-		return w.spare + w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
+		return w.Spare + w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
 	}
-	return w.spare
+	return w.Spare
 }
 
 // These are sizes of a clock's error, in seconds. No class has one beyond furthest.
-const fine, ordinary, coarse, furthest = 1 << 9, 7 << 9, 1 << 13, 1 << 29
+const fine, ordinary, coarse, furthest = 1 << 9, root.OrdinaryError, 1 << 13, 1 << 29
 
 // errors returns a round range that holds the error of a clock with some offset, from a second on and until another.
 // The finer steps keep ordinary clocks within the hour by which signers usually backdate a signature.
@@ -179,7 +180,7 @@ func (c *Class) Hastened() bool {
 }
 
 // Homes returns a bit for each site that a member may ask first.
-func (c *Class) Homes(w *World) (sites uint64) {
+func (c *Class) Homes(w *root.World) (sites uint64) {
 	if c.pinned {
 		return 1 << c.site
 	}
@@ -235,11 +236,11 @@ func (r *Resolver) leastLimitLike(limit int) int {
 			least = max(least, bytes)
 		}
 	}
-	for _, size := range r.World.sizes {
-		consider(int(size.bytes))
+	for _, size := range r.World.Sizes {
+		consider(int(size.Bytes))
 	}
-	for _, data := range r.World.dataSigned {
-		consider(data.denialBytes)
+	for _, data := range r.World.DataSigned {
+		consider(data.DenialBytes)
 	}
 	return least
 }

@@ -27,7 +27,7 @@ func (r *Resolver) DetourUntil(from int64) int64 {
 		}
 	}
 	// While the sites differ, a try may go on to any of them.
-	if differ, changes := keyset.Within(r.World.discord, from); differ || changes < until ||
+	if differ, changes := keyset.Within(r.World.Discord, from); differ || changes < until ||
 		r.Shares.NextDropAnywhere(from) < until {
 		return from
 	}

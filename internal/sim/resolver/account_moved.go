@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -41,7 +42,7 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 		cause == verdict.ValidationOff && r.behaviour.Validation != population.Permissive:
 		lasts = true
 	case cause.LacksKey():
-		lasts = !r.World.gainsSigner(recent)
+		lasts = !r.World.GainsSigner(recent)
 	case cause == verdict.ClockError, byLapses.Has(cause) && r.lapses.beginBefore(span.To):
 		if u.cachesLag { // Each may keep a set for any part of a TTL, until the clock accepts it.
 			return keyset.Span{}
@@ -56,7 +57,7 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 		u.fallsBack: // However the root fails a forwarder, a cache may recover at any time.
 		recent.From -= ttl
 	default:
-		lasts = r.World.isUneventful(recent) || c.longestWith(r, beyondProbes, recent) == recent
+		lasts = r.World.IsUneventful(recent) || c.longestWith(r, beyondProbes, recent) == recent
 	}
 	if !lasts {
 		span.To = recent.From
@@ -89,7 +90,7 @@ func (c *Account) longestWith(r *Resolver, causes verdict.CauseSet, span keyset.
 // mayBeRepaired returns from when its owner might have ended the failure of a span, or keyset.Never.
 func (c *Account) mayBeRepaired(r *Resolver, span keyset.Span, ttl int64) int64 {
 	u, w := &c.unplayed, r.World
-	wanted := signers(w.signedAt(span.To - 1))
+	wanted := root.SignersOf(w.SignedAt(span.To - 1))
 	switch {
 	case span.To <= u.From || c.failure.hidesAnchors() || !r.Validates():
 		return keyset.Never
@@ -98,7 +99,7 @@ func (c *Account) mayBeRepaired(r *Resolver, span keyset.Span, ttl int64) int64 
 	}
 	from := c.failingSince - ttl - u.longestPause
 	if c.failure.Cause == verdict.LostState { // Drops may have kept it from learning the keys in the first place.
-		if switched := w.eras[w.leftBehindIn(^wanted, int32(w.SetAt(span.To-1)))].From; switched > u.From {
+		if switched := w.Eras[w.LeftBehindIn(^wanted, int32(w.SetAt(span.To-1)))].From; switched > u.From {
 			from = min(from, switched)
 		}
 	}
@@ -115,35 +116,4 @@ func (r *Resolver) soonestRepair(from int64) int64 {
 		return keyset.Never
 	}
 	return from + r.behaviour.RepairAfter
-}
-
-// gainsSigner reports whether any site gets a set in a span that a further key signs.
-func (w *World) gainsSigner(span keyset.Span) bool {
-	next, _ := slices.BinarySearch(w.signersGained, span.From+1)
-	return next < len(w.signersGained) && w.signersGained[next] < span.To
-}
-
-func (w *World) findSignersGained() (moments []int64) {
-	for _, site := range w.Served {
-		for i, next := range site.Stretches[1:] {
-			if signers(&w.Sets[next.Set])&^signers(&w.Sets[site.Stretches[i].Set]) != 0 {
-				moments = append(moments, next.From)
-			}
-		}
-	}
-	slices.Sort(moments)
-	return moments
-}
-
-// isUneventful reports whether no site gets another set in a span, or comes back into service.
-func (w *World) isUneventful(span keyset.Span) bool {
-	anyEnds := func(outages []keyset.Span) bool {
-		return slices.ContainsFunc(outages, func(outage keyset.Span) bool { return span.Contains(outage.To) })
-	}
-	for i := range w.Sites {
-		if len(w.Served[i].between(span.From, span.To-1)) > 1 || slices.ContainsFunc(w.Sites[i].Outages[:], anyEnds) {
-			return false
-		}
-	}
-	return true
 }

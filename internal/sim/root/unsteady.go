@@ -1,4 +1,4 @@
-package resolver
+package root
 
 import (
 	"slices"
@@ -12,20 +12,20 @@ import (
 func (w *World) IsUnsteadyBefore(moment int64) bool {
 	begun := func(spans []keyset.Span) bool { return len(spans) > 0 && spans[0].From < moment }
 	troubled := func(site keyset.Site) bool { return begun(site.Outages[keyset.TCP]) || begun(site.Frozen) }
-	if w.lasts.To < moment || begun(w.ailing) || slices.ContainsFunc(w.Sites, troubled) {
+	if w.Lasts.To < moment || begun(w.Ailing) || slices.ContainsFunc(w.Sites, troubled) {
 		return true
 	}
 	met := keyset.Always // By then everybody has the last change.
 	for i := 1; i <= w.SetAt(moment-1); i++ {
 		last, set := &w.Sets[i-1], &w.Sets[i]
-		if last.ZoneUntil < min(w.goneBy(i-1), moment) || w.takesOverSoon(i) {
+		if last.ZoneUntil < min(w.GoneBy(i-1), moment) || w.takesOverSoon(i) {
 			return true
 		}
 		if !set.SameKeys(last) || set.Bytes != last.Bytes {
 			if set.From < met {
 				return true
 			}
-			met = w.goneBy(i - 1)
+			met = w.GoneBy(i - 1)
 		}
 	}
 	return moment < met
@@ -33,15 +33,15 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 
 // HasTakeoverBefore reports whether, before a moment, keys that had to be learned have taken over from a signer.
 func (w *World) HasTakeoverBefore(moment int64) bool {
-	return slices.ContainsFunc(w.hazards, func(h hazard) bool { return h.leeway != 0 && h.To < moment })
+	return slices.ContainsFunc(w.Hazards, func(h Hazard) bool { return h.Leeway != 0 && h.To < moment })
 }
 
 // takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.
 func (w *World) takesOverSoon(set int) bool {
 	last, next := &w.Sets[set-1], &w.Sets[set]
-	if signers(last)&^signers(next) == 0 {
+	if SignersOf(last)&^SignersOf(next) == 0 {
 		return false
 	}
-	since := w.publishedSince(signers(next), int(w.eraOf[set]))
-	return since > w.Sets[0].From && next.From < since+w.slowest+rfc5011.AddHoldDown(last.TTL)+2*last.TTL
+	since := w.PublishedSince(SignersOf(next), int(w.EraOf[set]))
+	return since > w.Sets[0].From && next.From < since+w.Slowest+rfc5011.AddHoldDown(last.TTL)+2*last.TTL
 }

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
@@ -22,7 +23,7 @@ func (s Standing) hidesAnchors() bool { return !s.Cause.LacksKey() && s.Cause !=
 // change. An Account asks when the State has moved on, so nothing here reads the State.
 func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing, since int64) {
 	w := r.World
-	data, until := w.dataAt(r.profile, f.From, false)
+	data, until := w.DataAt(r.profile, f.From, false)
 	f.To = min(f.To, until)
 	r.addDenialCauses(f, s, data)
 	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.
@@ -69,8 +70,8 @@ func precedes(f *verdict.Failure, moment int64) bool {
 }
 
 // addDenialCauses adds why no denial would reach the resolver. One that does not validate may not ask for its RRSIGs.
-func (r *Resolver) addDenialCauses(f *verdict.Failure, s Standing, data dataState) {
-	bytes := r.World.worstData(data, s.dataSites).denialBytes
+func (r *Resolver) addDenialCauses(f *verdict.Failure, s Standing, data root.DataState) {
+	bytes := r.World.WorstData(data, s.dataSites).DenialBytes
 	causes := cmp.Or(verdict.SetOf(r.pathCause(bytes), s.noDenials), r.gapCauses(data, s.dataSites, bytes))
 	if r.behaviour.Validation == population.Off {
 		f.Maybe |= causes
@@ -80,8 +81,8 @@ func (r *Resolver) addDenialCauses(f *verdict.Failure, s Standing, data dataStat
 }
 
 // gapCauses returns what comes of a reply of some size if it needs TCP, and none of some sites has that.
-func (r *Resolver) gapCauses(data dataState, sites uint64, bytes int) verdict.CauseSet {
-	if r.stoppedBy(r.World.dataEras[data.era].gap, sites, ofSize(bytes)) == verdict.NoCause {
+func (r *Resolver) gapCauses(data root.DataState, sites uint64, bytes int) verdict.CauseSet {
+	if r.stoppedBy(r.World.DataEras[data.Era].Gap, sites, ofSize(bytes)) == verdict.NoCause {
 		return 0
 	}
 	return r.outageCauses()
@@ -107,8 +108,8 @@ func (r *Resolver) pathCause(bytes int) verdict.Cause {
 func (r *Resolver) addSignerCauses(f *verdict.Failure, s Standing, newest int) {
 	w, set := r.World, &r.World.Sets[newest]
 	switch expires := set.Expiration + r.clock.late + 1; {
-	case isUnsound(set):
-		addCause(f, verdict.BadSignatures, keyset.Span{From: w.lastSoundCopy(newest), To: keyset.Never})
+	case root.IsUnsound(set):
+		addCause(f, verdict.BadSignatures, keyset.Span{From: w.LastSoundCopy(newest), To: keyset.Never})
 	case expires > f.From:
 		f.To = min(f.To, expires)
 	case s.clockUnset:
@@ -129,71 +130,63 @@ func addCause(f *verdict.Failure, cause verdict.Cause, sure keyset.Span) {
 	}
 }
 
-// lastSoundCopy returns when no cache has any set left from before the era of an unsound one.
-func (w *World) lastSoundCopy(set int) int64 {
-	if era := w.eraOf[set]; era > 0 {
-		return w.eraGone[era-1] + w.Sets[w.firstOfEra[era]-1].TTL
-	}
-	return keyset.Always
-}
-
 // addSiteCauses adds what may come of sites that are out, or that have an older set than the signer.
 func (r *Resolver) addSiteCauses(f *verdict.Failure, sites uint64) {
 	w := r.World
-	ailing, until := keyset.Within(w.ailing, f.From)
+	ailing, until := keyset.Within(w.Ailing, f.From)
 	f.To = min(f.To, until)
 	if !ailing {
 		return
 	}
-	s, until := w.sitesAt(f.From, sites, r.clock.late)
+	s, until := w.SitesAt(f.From, sites, r.clock.late)
 	f.To = min(f.To, until)
-	if s.up == 0 {
+	if s.Up == 0 {
 		f.Maybe |= r.outageCauses()
 	}
-	if mayEndUpAt(r.behaviour, s.unsound|s.expired, s.up) {
-		f.Maybe |= s.causesAt(s.up)
+	if mayEndUpAt(r.behaviour, s.Unsound|s.Expired, s.Up) {
+		f.Maybe |= s.CausesAt(s.Up)
 	}
 }
 
 // addZSKCause adds that the resolver may hold a key set and zone data from different sides of a ZSK roll.
 func (r *Resolver) addZSKCause(f *verdict.Failure, sites uint64) {
 	w := r.World
-	astray, until := w.astray(r.profile, f.From)
+	astray, until := w.Astray(r.profile, f.From)
 	f.To = min(f.To, until)
 	stale := astray&sites != 0 && bits.OnesCount64(sites) > 1
 	held := func(ttl int64) int64 {
 		if len(r.Upstreams) == 0 { // A cache may keep either for the whole TTL.
 			ttl = r.profile.CappedTTL(ttl)
 		}
-		return w.slowest + ttl
+		return w.Slowest + ttl
 	}
 	newest := w.SetAt(f.From)
 	if signed := r.signedBy(&w.Sets[newest]); precedes(f, signed.From+held(w.DataTTL)) {
 		stale = true
 	}
 	// The older a set, the sooner its keys cease to sign, so the oldest that may be held decides.
-	oldest := w.oldestHeld(f.From)
+	oldest := w.OldestHeld(f.From)
 	for oldest < newest && !precedes(f, w.Sets[oldest+1].From+held(w.Sets[oldest].TTL)) {
 		oldest++
 	}
-	if signed := r.signedBy(&w.Sets[oldest]); !precedes(f, signed.To+w.fastest) || stale {
+	if signed := r.signedBy(&w.Sets[oldest]); !precedes(f, signed.To+w.Fastest) || stale {
 		f.Maybe |= verdict.SetOf(verdict.StaleZSK)
 	}
 }
 
 // addDataCauses is dataTrouble, apart from denials.
-func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing, data dataState) {
+func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing, data root.DataState) {
 	if r.cannotRead(data, s.dataSites, s.anchors) {
 		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	}
-	if mayEndUpAt(r.behaviour, data.bad, data.inService(s.dataSites)) {
+	if mayEndUpAt(r.behaviour, data.Bad, data.InService(s.dataSites)) {
 		f.Also |= verdict.SetOf(verdict.BadSignatures)
 	}
 }
 
 // addAnchorsCause adds why none of the trust anchors would verify a set.
 func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, since int64) {
-	switch wanted := signers(&r.World.Sets[set]); {
+	switch wanted := root.SignersOf(&r.World.Sets[set]); {
 	case wanted != 0 && wanted&r.supported == 0:
 		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	case !s.hidesAnchors():
@@ -211,9 +204,9 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, si
 	default:
 		w, cause := r.World, r.whyUntrusted(s.grounds, set)
 		// But for the failure, an owner may have stepped in by now, or the key may have been learned.
-		mended := r.soonestRepair(max(since, w.eras[w.leftBehindIn(s.anchors, set)].From))
+		mended := r.soonestRepair(max(since, w.Eras[w.LeftBehindIn(s.anchors, set)].From))
 		if b := r.behaviour; cause == verdict.MissedSightings && s.grounds.untrusted != cause {
-			mended = min(mended, w.overlapOf(wanted, f.From+1, true).soonestTrust(w, b, b.Born, keyset.Always))
+			mended = min(mended, soonestTrust(w, w.OverlapOf(wanted, f.From+1, true), b, b.Born, keyset.Always))
 		}
 		addCause(f, cause, keyset.Span{From: keyset.Always, To: mended})
 	}
@@ -223,7 +216,7 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, si
 // of a set. The missing key is then no cause by itself.
 func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
 	keepsState := r.behaviour.State == population.Kept || s.Cause == verdict.ReadOnlyState
-	era := r.World.leftBehindIn(s.grounds.held, set)
+	era := r.World.LeftBehindIn(s.grounds.held, set)
 	if serverFaults.Has(s.Cause) || !r.tracksKeys() || !keepsState || era <= 0 {
 		return false
 	}
@@ -235,12 +228,12 @@ func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
 
 // absences returns those by which alone the resolver could miss the signers of a set: its late birth, or its outages.
 func (r *Resolver) absences(set int32) (causes verdict.CauseSet) {
-	b, era := r.behaviour, r.World.leftBehindIn(^signers(&r.World.Sets[set]), set)
+	b, era := r.behaviour, r.World.LeftBehindIn(^root.SignersOf(&r.World.Sets[set]), set)
 	alwaysOn := func(after, gap int64) int64 { return after + gap }
 	if !r.tracksKeys() || era == 0 || !r.learnsInTime(era, keyset.Always, alwaysOn) {
 		return 0
 	}
-	trustsAtOnce := r.profile.TrustsAllAtFirstStart && b.Born < r.World.eras[era].From
+	trustsAtOnce := r.profile.TrustsAllAtFirstStart && b.Born < r.World.Eras[era].From
 	if !trustsAtOnce && !r.learnsInTime(era, b.Born, alwaysOn) {
 		causes |= verdict.SetOf(verdict.LateStart)
 	}
@@ -253,11 +246,11 @@ func (r *Resolver) absences(set int32) (causes verdict.CauseSet) {
 // learnsInTime reports whether a resolver that was born at a moment is sure to trust the signers of an era when that
 // begins, given the latest that it probes after any moment.
 func (r *Resolver) learnsInTime(era int, born int64, probesBy func(after, gap int64) int64) bool {
-	w, step := r.World, r.World.eras[era]
+	w, step := r.World, r.World.Eras[era]
 	interval := rfc5011.QueryInterval(step.TTL, keyset.Never)
-	seen := probesBy(max(w.publishedSince(signers(step), era)+w.slowest, born), interval)
+	seen := probesBy(max(w.PublishedSince(root.SignersOf(step), era)+w.Slowest, born), interval)
 	learned := func() int64 { return probesBy(seen+r.profile.HoldDown(step.TTL), interval) }
-	for _, span := range w.ailing { // The root may hide the key at first, or restart its hold-down.
+	for _, span := range w.Ailing { // The root may hide the key at first, or restart its hold-down.
 		if span.Contains(seen) || r.profile.UnverifiedResetsTimers && seen < span.From && span.From < learned() {
 			seen = probesBy(min(span.To, step.From), interval)
 		}
@@ -275,8 +268,8 @@ func (r *Resolver) addClockCause(f *verdict.Failure, s Standing) {
 	if c.offset == 0 && c.driftPPB == 0 || s.clockUnset && r.profile.WaitsForClock {
 		return
 	}
-	first := w.oldestHeld(f.From)
-	f.To = min(f.To, w.goneBy(first))
+	first := w.OldestHeld(f.From)
+	f.To = min(f.To, w.GoneBy(first))
 	// A set that has really expired is the signer's fault, unless the clock would have rejected it from the first.
 	tooOld := func(set *keyset.KeySet) bool {
 		ends := c.accepts(set).To

@@ -1,0 +1,90 @@
+package root
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+)
+
+// HarmlessLag is how far apart sites may be, and still count as alike.
+const HarmlessLag = input.Hour
+
+// OrdinaryError is the most by which an ordinary clock is off, in seconds.
+const OrdinaryError = 7 << 9
+
+// findDiscord returns the times in which it may matter which site is asked: while their keys
+// differ, and while one lags so far that its signatures' dates may be judged differently. Any lag that comes
+// from a freeze counts, since nobody knows yet how long that will last.
+func (w *World) findDiscord() []keyset.Span {
+	// spread holds for each set the time from when the first site has it until all do.
+	spread := make([]keyset.Span, len(w.Sets))
+	for i := range spread {
+		spread[i] = keyset.Span{From: keyset.Never, To: keyset.Always}
+	}
+	for site, served := range w.Served {
+		if w.Sites[site].Share == 0 {
+			continue
+		}
+		stretches := served.Stretches
+		for set := range spread {
+			for len(stretches) > 0 && int(stretches[0].Set) < set {
+				stretches = stretches[1:]
+			}
+			arrives := keyset.Never
+			if len(stretches) > 0 {
+				arrives = stretches[0].From
+			}
+			spread[set] = keyset.Span{From: min(spread[set].From, arrives), To: max(spread[set].To, arrives)}
+		}
+	}
+	var discord []keyset.Span
+	lag := w.Lag()
+	for set := 1; set < len(spread); set++ {
+		s := spread[set]
+		if w.EraOf[set] == w.EraOf[set-1] && lag <= HarmlessLag {
+			s.From += lag
+		}
+		if s.From < s.To {
+			discord = append(discord, s)
+		}
+	}
+	return keyset.Merge(discord)
+}
+
+// findQuarrels picks those times of discord whose sets differ in their keys, or are not valid by every ordinary clock.
+func (w *World) findQuarrels() {
+	for _, span := range w.Discord {
+		first := &w.Sets[w.Served[0].SetAt(span.From)]
+		alike, timely := true, true
+		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
+		for site := range w.Served {
+			for _, s := range w.Served[site].Between(span.From, span.To-1) {
+				set := &w.Sets[s.Set]
+				alike = alike && set.SameKeys(first)
+				timely = timely && set.Inception <= max(s.From, span.From)-OrdinaryError &&
+					set.Expiration >= min(s.To, span.To)+OrdinaryError
+				lasting, vouchers = lasting&set.Published&^set.Revoked, append(vouchers, set.Signers)
+			}
+		}
+		if alike && timely {
+			continue
+		}
+		if !timely {
+			lasting = 0
+		}
+		for i := range vouchers {
+			vouchers[i] &= lasting
+		}
+		slices.Sort(vouchers)
+		w.Quarrels, w.Vouchers = append(w.Quarrels, span), append(w.Vouchers, slices.Compact(vouchers))
+	}
+}
+
+// Detours returns the times in which a resolver may go on from a site's reply to another site.
+func (w *World) Detours(punctual bool) []keyset.Span {
+	if punctual {
+		return w.Quarrels
+	}
+	return w.Discord
+}

@@ -1,0 +1,66 @@
+package root
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// A site serves its zone data along with its key set. So a roll of the zone-signing keys reaches a frozen or slow site
+// late, and meanwhile that differs from the others.
+
+// A rift is a time in which such a site's key set cannot verify the other sites' data, or their set its data.
+// It lasts beyond its span, for as long as what came from that site is cached.
+type rift struct {
+	keyset.Span
+	site int
+	ttl  int64
+}
+
+func (w *World) findRifts() {
+	w.FirstFreeze = keyset.Never
+	for i := range w.Sites {
+		site := &w.Sites[i]
+		if site.Share > 0 {
+			w.OpenSites |= 1 << i
+		}
+		add := func(stale keyset.Span, signed, ttl int64) {
+			if from := max(stale.From, signed+w.Fastest); from < stale.To+ttl && from < w.End {
+				w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: stale.To}, i, ttl})
+			}
+		}
+		for _, frozen := range site.Frozen {
+			w.LongestFreeze = max(w.LongestFreeze, frozen.To-frozen.From)
+			w.FirstFreeze, w.EverFrozen = min(w.FirstFreeze, frozen.From), w.EverFrozen|1<<i
+			copied := site.Newest(frozen.From - 1)
+			sets := w.Sets[w.SetAt(copied):]
+			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
+			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
+				add(frozen, sets[k].From, w.DataTTL)
+			}
+		}
+		if site.Propagation > w.Fastest+HarmlessLag {
+			for _, s := range w.Served[i].Stretches {
+				add(s.Span, w.Sets[s.Set].ZoneUntil, w.Sets[s.Set].TTL)
+			}
+		}
+	}
+}
+
+// AnySlow reports whether some site is well behind another at all times.
+func (w *World) AnySlow() bool { return w.Slowest > w.Fastest+HarmlessLag }
+
+// Astray returns a bit for each site that is in a rift for a program, and when that may change.
+func (w *World) Astray(p *profile.Profile, now int64) (sites uint64, until int64) {
+	until = keyset.Never
+	for _, rift := range w.rifts {
+		switch end := rift.To + p.CappedTTL(rift.ttl); {
+		case now < rift.From:
+			until = min(until, rift.From)
+		case now < end:
+			sites, until = sites|1<<rift.site, min(until, end)
+		}
+	}
+	return sites, until
+}
