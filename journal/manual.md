@@ -61,12 +61,13 @@ A model that had seen neither the code nor the design answered ten questions fro
 
 So eight answers were right and stood in the manual, one was partly wrong, and one was an inference. Each gap is now closed on the page where it looked first.
 
-**Also tried.** The worked examples on margins, luck, timers, the hold-down at the switch, the CD bit, capacity and `size`, connections, turns, lags that add up, a pause of validation, slipped promises, retractions and the stolen key all held. Three things were not in the manual:
+**Also tried.** The worked examples on margins, luck, timers, the hold-down at the switch, the CD bit, capacity and `size`, connections, turns, lags that add up, a pause of validation, slipped promises, retractions and the stolen key all held. Four things were missing or wrong:
 
 - A checkpoint, which it recommends for ending a doubt, is not routine.
+- The guide to a stolen key said that exposure counts only once you add `users_exposed`. It counts by default.
 - An amendment may add a site. The plan's page said so, but the journal's list of what may differ did not.
 - Of two imports with one date, an opaque one gives way to one that was understood. So a host that an update of 2c2f673d brought goes on validating if it is imported again under its old date, although the new import doubts it. A later date, or a retraction of the old rows, makes it `unknown`.
 
 **What moved.** The rules for crews, faults, sweeps and the review of saved logs went to `internal/cluster/README.md`, and each program's habits as a cache or forwarder to the resolver's notes. The needless refusals got a page, which says what an operator sees and what to do.
 
-**The count hardly fell.** The moves took out about 1,400 words, and the new page, the answers and their examples put about as many back. Little was said twice: most repeats are one sentence and a link. What remains is mostly fields, formats and rules that decide a verdict.
+**The count did not fall.** The moves took out about 1,200 words, and the new page, the answers and their examples put about as many back. Little was said twice: most repeats are one sentence and a link. What remains is mostly fields, formats and rules that decide a verdict.
