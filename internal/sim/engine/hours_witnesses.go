@@ -9,8 +9,8 @@ import (
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// A cache that never fails may still hand on a new key too late for some clients, or drop the old one too soon. So its
-// real clients, the witnesses, are played below it at each other hour, and one hour that breaks a limit is too many.
+// A cache that never fails may still hand on any change too late for some clients, or too soon. So its real clients,
+// the witnesses, are played below it at each other hour, and one hour that breaks a limit is too many.
 // They are chosen by their users, so many for each margin's worth. Any part of them that could break a limit is then
 // among them, however small it is beside the rest, and whatever it has in common.
 
@@ -36,11 +36,6 @@ func (b bet) grain(cache stake) int64 {
 func isWitness(r *population.Resolver, grain int64) bool {
 	lot := r.Key.For(purposeWitnesses).Below(0, draw.Billion)
 	return draw.MulDiv(lot, grain, draw.Billion) < r.Users*witnessesPerGrain
-}
-
-// afterTakeover returns those of some bets in which it matters when a new key was handed on.
-func (j *Job) afterTakeover(bets []bet) []bet {
-	return slices.DeleteFunc(bets, func(b bet) bool { return !j.root.HasTakeoverBefore(j.root.Phases[b.Phase].To) })
 }
 
 // A summons is the errand that finds the witnesses of some caches, given the finest grain of each. All are by index.
@@ -73,7 +68,7 @@ func (r *Rehearsal) summon(ctx context.Context, g *gamble, stakes []stake) error
 	const positions = 32
 	grains := map[int]int64{}
 	for _, s := range stakes {
-		for _, b := range r.Job.afterTakeover(g.atStake(s.Users)) {
+		for _, b := range g.atStake(s.Users) {
 			if known := grains[s.Index]; s.Shared && (known == 0 || b.grain(s) < known) {
 				grains[s.Index] = b.grain(s)
 			}
@@ -139,7 +134,7 @@ func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, e
 // brokenByWitnesses returns those of some bets that a cache's witnesses lose at any other hour.
 func (g *gambler) brokenByWitnesses(ctx context.Context, bets []bet, indexes []int) (broken []score, _ error) {
 	s := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	open, err := g.panels(&s, g.job.afterTakeover(bets), indexes)
+	open, err := g.panels(&s, bets, indexes)
 	replay := int64(0)
 	for _, change := range retimings {
 		for n := int64(1); n <= firstHours && change.suits(&g.drawn) && len(open) > 0 && err == nil; n++ {

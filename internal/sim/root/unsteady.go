@@ -31,11 +31,6 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 	return moment < met
 }
 
-// HasTakeoverBefore reports whether, before a moment, keys that had to be learned have taken over from a signer.
-func (w *World) HasTakeoverBefore(moment int64) bool {
-	return slices.ContainsFunc(w.Hazards, func(h Hazard) bool { return h.Leeway != 0 && h.To < moment })
-}
-
 // takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.
 func (w *World) takesOverSoon(set int) bool {
 	last, next := &w.Sets[set-1], &w.Sets[set]
