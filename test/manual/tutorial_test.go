@@ -17,7 +17,7 @@ import (
 var update = flag.Bool("update", false, "rewrite the output that the tutorials show")
 
 // progressLine is printed only by a command that has taken some seconds.
-var progressLine = regexp.MustCompile(`(?m)^ *\d+% [a-z].*\n`)
+var progressLine = regexp.MustCompile(`(?m)^\d+% (\S+: (\d+ of \d+ phases? sealed|waiting for its ).*|.* begun)\n`)
 
 func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
 

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/engine/enginetest"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/plan"
 )
 
@@ -31,10 +32,11 @@ func sent[T any, P interface {
 }
 
 // apart rehearses a job from a phase on as a wide cluster does: all tasks travel, and so many plays go abreast.
-// It counts their casts.
-func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast int) (_ rehearsal, casts int64) {
+// It returns the lottery of each cast too.
+func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast int) (rehearsal, []load.Lottery) {
 	t.Helper()
-	var count atomic.Int64
+	var mu sync.Mutex
+	var casts []load.Lottery
 	round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		result, err := job.Compute(ctx, sent(task), task.Shards(), engine.Options{})
 		if err != nil {
@@ -43,7 +45,9 @@ func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast
 		return sent(result), nil
 	}
 	cast := func(c engine.Casting) engine.Company {
-		count.Add(1)
+		mu.Lock()
+		defer mu.Unlock()
+		casts = append(casts, c.Lottery)
 		return job.Alone(c, 1)
 	}
 	r := engine.Rehearsal{Job: job, FirstPhase: first, Round: round, Shelf: shelf}
@@ -66,7 +70,9 @@ func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast
 	if err != nil {
 		t.Fatal(err)
 	}
-	return rehearsal{job, phases, shares}, count.Load()
+	mu.Lock()
+	defer mu.Unlock()
+	return rehearsal{job, phases, shares}, slices.Clone(casts)
 }
 
 // amended returns a plan with its later steps moved, dropped or added to.
@@ -139,15 +145,22 @@ func TestAMovedDateAfterTheStormsCastsNobody(t *testing.T) {
 	t.Parallel()
 	p, people := twoStorms(500).Load(t)
 	job, shelf := newJob(p, people, 1), new(enginetest.Shelf)
-	if first, casts := apart(t, job, 0, shelf, 4); casts < 4 || !first.dropped() {
-		t.Fatalf("the first rehearsal had %d casts", casts)
+	if first, casts := apart(t, job, 0, shelf, 4); len(casts) < 4 || !first.dropped() {
+		t.Fatalf("the first rehearsal had the casts %v", casts)
 	}
 	later := *p
 	later.End += input.Day
 	moved := newJob(must.Have(later.Validated()), people, 1)
-	got, casts := apart(t, moved, job.Phases()-1, shelf, 1) // Idle threads would begin needless lotteries.
-	if diff := cmp.Diff(rehearse(t, moved).phases[job.Phases()-1:], got.phases); diff != "" || casts > 0 {
-		t.Errorf("it had %d casts (-fresh +reused):\n%s", casts, diff)
+	want := rehearse(t, moved)
+	_, needed := apart(t, moved, 0, new(enginetest.Shelf), 1)
+	for _, abreast := range []int{1, 4} {
+		got, casts := apart(t, moved, job.Phases()-1, enginetest.ShelfOf(shelf.History()), abreast)
+		if abreast > 1 { // Idle threads may begin lotteries that prove needless.
+			casts = slices.DeleteFunc(casts, func(l load.Lottery) bool { return !slices.Contains(needed, l) })
+		}
+		if diff := cmp.Diff(want.phases[job.Phases()-1:], got.phases); diff != "" || len(casts) > 0 {
+			t.Errorf("with %d abreast, it had the casts %v (-fresh +reused):\n%s", abreast, casts, diff)
+		}
 	}
 }
 

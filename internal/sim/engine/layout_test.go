@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -41,12 +43,16 @@ func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
 				t.Logf("%s\n-- amended at step %d --\n%s", c, i, text)
 				after := before.compareWith(t, amended, "the sites change")
 				for phase, was := range before.phases[:i+1] {
-					if after.phases[phase].Digest != was.Digest {
-						t.Errorf("%s has other records", was.Step)
+					is := after.phases[phase]
+					is.Sites = was.Sites // Where the key stays, compareWith has compared the load too.
+					if diff := cmp.Diff(was, is); diff != "" {
+						t.Errorf("%s has another report:\n%s", was.Step, diff)
 					}
 					// As after any first date, resolvers begin again in the phase's last second, and send nothing.
-					endsAtFirstDate := after.job.Timeline().Phases[phase].To == after.job.Roster().Timeline().FirstDate
-					if !endsAtFirstDate && after.job.PhaseKey(phase) != before.job.PhaseKey(phase) {
+					end := after.job.Timeline().Phases[phase].To
+					newFirstDate := end == after.job.Roster().Timeline().FirstDate &&
+						end != before.job.Roster().Timeline().FirstDate
+					if !newFirstDate && after.job.PhaseKey(phase) != before.job.PhaseKey(phase) {
 						t.Errorf("%s has another key", was.Step)
 					}
 				}
