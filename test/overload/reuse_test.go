@@ -54,13 +54,12 @@ func apart(t *testing.T, job *engine.Job, first int, shelf engine.Shelf, abreast
 	r.Abreast = func(bool) int { return abreast }
 	r.Play = func(ctx context.Context, p *engine.Play, audience engine.Audience) (*engine.Play, error) {
 		exchanges := 0
-		c := engine.Conductor{Round: round, Cast: cast}
-		c.Tell = func(p *engine.Play) { audience.Tell(sent(p)) }
+		c := engine.Rehearsal{Job: job, Round: round, Cast: cast}
 		c.Due = func() bool {
 			exchanges++
 			return exchanges&(exchanges-1) == 0
 		}
-		p, err := job.Conduct(ctx, sent(p), c)
+		p, err := c.Conduct(ctx, sent(p), engine.Audience{Tell: func(p *engine.Play) { audience.Tell(sent(p)) }})
 		if err != nil {
 			return nil, err
 		}

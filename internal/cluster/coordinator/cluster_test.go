@@ -164,6 +164,24 @@ func (c *cluster) dialer(serve func(*coordinator.Coordinator, context.Context, *
 	}
 }
 
+// through is a dialer that shows each message between a worker and its coordinator to a filter, which may change it.
+func (c *cluster) through(passes func(link.Message) bool) link.Dialer {
+	relay := func(from, to *link.Link) {
+		defer to.Close()
+		for m, err := from.Receive(); err == nil; m, err = from.Receive() {
+			if passes(m) {
+				to.Send(m)
+			}
+		}
+	}
+	return c.dialer(func(leader *coordinator.Coordinator, ctx context.Context, toWorker *link.Link) {
+		toCoordinator, far := link.Pipe()
+		go relay(toWorker, toCoordinator)
+		go relay(toCoordinator, toWorker)
+		leader.ServeWorker(ctx, far)
+	})
+}
+
 // impostor joins the first coordinator as a worker, and leaves it to the test to answer.
 func (c *cluster) impostor(model string) *link.Link { return c.impostorAt(c.names[0], model) }
 

@@ -15,9 +15,9 @@ type interval struct {
 	// The first comes so long after the play has begun.
 	first time.Duration
 	// Each is followed by at least least, and by factor times its own length.
-	least       time.Duration
-	factor      int
-	due, paused time.Time
+	least              time.Duration
+	factor             int
+	began, due, paused time.Time
 }
 
 func newInterval(least time.Duration, factor int) *interval {
@@ -25,10 +25,7 @@ func newInterval(least time.Duration, factor int) *interval {
 }
 
 // polls times the search for a no-go.
-type polls struct {
-	*interval
-	began time.Time
-}
+type polls struct{ *interval }
 
 // worthTelling is the least by which a no-go must come sooner, to be worth a round of its own.
 const worthTelling = 4 * time.Second
@@ -41,9 +38,7 @@ func newPolls() *polls {
 
 // isDue holds none if the play's budget is about to end it anyway.
 func (p *polls) isDue(spent float64) bool {
-	if p.began.IsZero() {
-		p.began, p.due = time.Now(), time.Now().Add(p.first)
-	}
+	p.begin()
 	return float64(time.Since(p.began))*(1-spent) >= float64(worthTelling)*spent && p.isOver()
 }
 
@@ -53,12 +48,19 @@ func newInterims() *interval {
 	return newInterval(soonest, rarely)
 }
 
+// begin takes the play to begin with the first question.
+func (i *interval) begin() {
+	if i.began.IsZero() {
+		i.began = time.Now()
+		i.due = i.began.Add(i.first)
+	}
+}
+
 // isOver reports whether a pause begins now. The next call takes it to have ended, unless endPause has said so.
 func (i *interval) isOver() bool {
+	i.begin()
 	i.endPause(0)
-	if now := time.Now(); i.due.IsZero() {
-		i.due = now.Add(i.first)
-	} else if now.After(i.due) {
+	if now := time.Now(); now.After(i.due) {
 		i.paused = now
 	}
 	return !i.paused.IsZero()

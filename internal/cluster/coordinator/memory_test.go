@@ -81,7 +81,7 @@ func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
 				}
 			}
 		}}
-		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
 		c.finish("storm")

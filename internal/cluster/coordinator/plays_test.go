@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -51,37 +49,24 @@ type tripwire struct {
 
 func (w *tripwire) tripped() bool { return w.cues.Load() >= 3 }
 
-//nolint:revive // A dialer takes this in place of a method of the coordinator.
-func (w *tripwire) serve(c *coordinator.Coordinator, ctx context.Context, toWorker *link.Link) {
-	toCoordinator, far := link.Pipe()
-	go w.pass(toWorker, toCoordinator)
-	go w.pass(toCoordinator, toWorker)
-	c.ServeWorker(ctx, far)
-}
-
-func (w *tripwire) pass(from, to *link.Link) {
-	defer to.Close()
-	for m, err := from.Receive(); err == nil; m, err = from.Receive() {
-		if call := m.Call; call != nil && (call.Cue != nil && w.cues.Add(1) == 3 ||
-			w.alone && call.Brief != nil && w.cues.CompareAndSwap(0, 3)) {
-			go w.trip()
-		}
-		if m.Call != nil && m.Call.Brief != nil {
-			w.briefed.Store(true)
-		}
-		if m.Status != nil {
-			m.Status.Memory += map[bool]int64{true: 1, false: -1}[w.conducts]
-		}
-		if w.see != nil {
-			w.see(m)
-		}
-		if w.meddle != nil && m.Call != nil {
-			w.meddle(m.Call)
-		}
-		if !w.freezes || !w.tripped() {
-			to.Send(m)
-		}
+func (w *tripwire) passes(m link.Message) bool {
+	if call := m.Call; call != nil && (call.Cue != nil && w.cues.Add(1) == 3 ||
+		w.alone && call.Brief != nil && w.cues.CompareAndSwap(0, 3)) {
+		go w.trip()
 	}
+	if m.Call != nil && m.Call.Brief != nil {
+		w.briefed.Store(true)
+	}
+	if m.Status != nil {
+		m.Status.Memory += map[bool]int64{true: 1, false: -1}[w.conducts]
+	}
+	if w.see != nil {
+		w.see(m)
+	}
+	if w.meddle != nil && m.Call != nil {
+		w.meddle(m.Call)
+	}
+	return !w.freezes || !w.tripped()
 }
 
 func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
@@ -114,7 +99,7 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 			inCluster(t, 2, story.others, func(t *testing.T, c *cluster) {
 				wire := tripwire{freezes: story.freezes, alone: story.others == 0, trip: func() { story.fault(c) }}
 				wire.conducts = story.conducts
-				c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
+				c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.through(wire.passes))
 				c.awaitWorkers(story.others + 1)
 				c.submit("storm", p, pop, 1)
 				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
@@ -134,7 +119,7 @@ func TestTheNextLeaderFindsTheConductor(t *testing.T) {
 	inCluster(t, 2, 3, func(t *testing.T, c *cluster) {
 		wire := tripwire{meddle: func(*link.Call) { parallel.Sleep(c.ctx, 20*time.Millisecond) }}
 		wire.trip = func() { c.node(c.run("storm").Coordinator).stop() }
-		c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(4)
 		c.submit("storm", p, pop, 1)
 		run, begun := c.finish("storm"), 0
@@ -157,7 +142,7 @@ func (c *cluster) startSpoiler(name, instance string) {
 			call.Brief.Play = []byte("none")
 		}
 	}}
-	c.startWorkerBy(name, worker.Config{Name: name, Instance: instance}, c.dialer(spoiler.serve))
+	c.startWorkerBy(name, worker.Config{Name: name, Instance: instance}, c.through(spoiler.passes))
 }
 
 func TestARunWaitsForAWorkerThatNeverServedItOrHasFailedIt(t *testing.T) {
@@ -192,7 +177,7 @@ func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
 	for _, returns := range []bool{true, false} {
 		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
 			wire := tripwire{freezes: true, alone: true, trip: func() { c.node("large").stop() }}
-			c.startWorkerBy("large", worker.Config{Name: "large", Instance: "first"}, c.dialer(wire.serve))
+			c.startWorkerBy("large", worker.Config{Name: "large", Instance: "first"}, c.through(wire.passes))
 			c.awaitWorkers(1)
 			c.submit("storm", p, pop, 1)
 			time.Sleep(10 * time.Second)
@@ -215,7 +200,7 @@ func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
 		wire := tripwire{freezes: true, alone: true, trip: func() { c.node("watched").stop() }}
-		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
 		time.Sleep(time.Minute)
@@ -237,7 +222,7 @@ func TestAPlayThatHasFailedIsTriedAgainWithLessMemory(t *testing.T) {
 				}
 			}
 		}}
-		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
 		c.finish("storm")
@@ -275,7 +260,7 @@ func TestAskingForProgressCostsNoFurtherLottery(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.submitExample() // Nobody attends to the storm any more, so it gives way.
 		time.Sleep(10 * time.Second)
-		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.finish("storm")
 		if castings != 1 {
 			t.Errorf("the first further lottery was cast %d times", castings)

@@ -23,7 +23,7 @@ func TestAPlaySurvivesTheRestartOfEveryNode(t *testing.T) {
 				wire.cues.Store(3)
 			}
 		}
-		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
 		c.until("the verdicts", wire.tripped)

@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/journal"
@@ -26,29 +24,16 @@ type host struct {
 	struck         atomic.Bool
 }
 
-//nolint:revive // A dialer takes this in place of a method of the coordinator.
-func (h *host) serve(c *coordinator.Coordinator, ctx context.Context, toWorker *link.Link) {
-	toCoordinator, far := link.Pipe()
-	go h.pass(toWorker, toCoordinator)
-	go h.pass(toCoordinator, toWorker)
-	c.ServeWorker(ctx, far)
-}
-
-func (h *host) pass(from, to *link.Link) {
-	defer to.Close()
-	for m, err := from.Receive(); err == nil; m, err = from.Receive() {
-		switch {
-		case m.Assign != nil && m.Assign.Whole != nil:
-			h.wholes.Add(1)
-		case m.Assign != nil, m.Call != nil && m.Call.Brief != nil:
-			h.others.Add(1)
-		case m.Reply != nil && m.Reply.Answer.Rehearsed.Phases != nil && h.fault != nil && !h.struck.Swap(true):
-			if !h.fault(m.Reply) {
-				continue
-			}
-		}
-		to.Send(m)
+func (h *host) passes(m link.Message) bool {
+	switch {
+	case m.Assign != nil && m.Assign.Whole != nil:
+		h.wholes.Add(1)
+	case m.Assign != nil, m.Call != nil && m.Call.Brief != nil:
+		h.others.Add(1)
+	case m.Reply != nil && m.Reply.Answer.Rehearsed.Phases != nil && h.fault != nil && !h.struck.Swap(true):
+		return h.fault(m.Reply)
 	}
+	return true
 }
 
 func TestWholeRunsHaveTheSameDigestsWhateverFails(t *testing.T) {
@@ -81,7 +66,7 @@ func TestWholeRunsHaveTheSameDigestsWhateverFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, 1, runs-1, func(t *testing.T, c *cluster) {
 				h := &host{fault: func(reply *link.Reply) bool { return fault(c, reply) }}
-				c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(h.serve))
+				c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(h.passes))
 				c.awaitWorkers(runs)
 				for seed := range want {
 					must(c.service.Rehearse(c.ctx, service.RehearseRequest{

@@ -208,8 +208,8 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 	defer cancel()
 	defer p.giveWay()
 	go p.renewSeats(ctx)
-	conductor := engine.Conductor{
-		Round: p.round, Threads: p.node.Threads,
+	conductor := engine.Rehearsal{
+		Job: job, Round: p.round, Threads: p.node.Threads,
 		Cast: func(casting engine.Casting) engine.Company { return p.cast(ctx, job, casting) },
 	}
 	asked, due := time.Now(), time.Now().Add(tellEvery)
@@ -218,13 +218,14 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 		return asked.After(due)
 	}
 	tell := func(play *engine.Play) { p.told.Store(&telling{play, int(p.plays.tellings.Add(1))}) }
-	conductor.Tell = func(play *engine.Play) {
+	var audience engine.Audience
+	audience.Tell = func(play *engine.Play) {
 		tell(play)
 		took := min(time.Since(asked), tellEvery) + time.Duration(p.packing.Load())
 		due = time.Now().Add(max(tellEvery, tellSeldom*took))
 	}
-	conductor.Progress = func(share float64) { p.progress.Store(math.Float64bits(share)) }
-	result, err := job.Conduct(ctx, from, conductor)
+	audience.Progress = func(share float64) { p.progress.Store(math.Float64bits(share)) }
+	result, err := conductor.Conduct(ctx, from, audience)
 	if err == nil {
 		tell(result)
 	}

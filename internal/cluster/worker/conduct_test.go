@@ -130,13 +130,13 @@ func TestALateCopyOfACueChangesNoPlay(t *testing.T) {
 		round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})
 		}
-		conductor := engine.Conductor{Round: round, Threads: 1}
-		want := must.Have(job.Conduct(t.Context(), play, conductor))
+		conductor := engine.Rehearsal{Job: job, Round: round, Threads: 1}
+		want := must.Have(conductor.Conduct(t.Context(), play, engine.Audience{}))
 		conductor.Cast = func(casting engine.Casting) engine.Company {
 			seat.Casting = casting
 			return engine.Company{Cast: cast, Slack: func() int { return 0 }}
 		}
-		if got := must.Have(job.Conduct(t.Context(), play, conductor)); number <= 5 || !reflect.DeepEqual(got, want) {
+		if got := must.Have(conductor.Conduct(t.Context(), play, engine.Audience{})); number <= 5 || !reflect.DeepEqual(got, want) {
 			t.Errorf("after %d cues, the play is unlike a calm one", number)
 		}
 	})

@@ -58,27 +58,36 @@ func (c *confirmation) likelyCalm(number int) int64 {
 	return slices.Min(c.solved.Census.ShortFrom)
 }
 
-// next returns the next lottery, played and judged. Meanwhile it has those go on that are wanted after it.
+// next returns the next lottery, played and judged.
 func (c *confirmation) next(ctx context.Context) (*further, error) {
-	number, findsCalm := c.trials[0].report.Played.Lotteries, c.findsCalm()
+	number := c.trials[0].report.Played.Lotteries
 	now := c.begin(ctx, c.order(number, c.calmUntil))
 	now.want()
-	wanted := slices.MaxFunc(c.trials, func(a, b *trial) int { return a.wanted - b.wanted }).wanted
-	if findsCalm && c.spares(c.ownCalmUntil) { // Nobody can guess the second from which the others are played.
-		wanted = 0
-	}
-	for later := number + 1; later < min(wanted, number+max(c.abreast(true), len(c.guesses.latest))); later++ {
-		calmUntil := c.calmUntil
-		if findsCalm {
-			calmUntil = c.likelyCalm(later)
-		}
-		if p := c.order(later, calmUntil); p.phases() > c.FirstPhase {
-			c.begin(ctx, p).want()
-		}
+	if err := c.lookAhead(ctx, number); err != nil {
+		return nil, err
 	}
 	<-now.over.Done()
 	delete(c.guesses.latest, number)
 	return now.result, now.err
+}
+
+// lookAhead has those lotteries go on that are wanted after the next, which has some number.
+func (c *confirmation) lookAhead(ctx context.Context, number int) error {
+	wanted := slices.MaxFunc(c.trials, func(a, b *trial) int { return a.wanted - b.wanted }).wanted
+	calmUntil := c.calmUntil
+	if number+1 < wanted && c.findsCalm() {
+		ownCalmUntil, err := c.firstDrop(c.solved.held)
+		if err != nil || c.spares(ownCalmUntil) { // Nobody can guess the second from which the others are played.
+			return err
+		}
+		calmUntil = c.likelyCalm(number + 1)
+	}
+	for later := number + 1; later < min(wanted, number+max(c.abreast(true), len(c.guesses.latest))); later++ {
+		if p := c.order(later, calmUntil); p.phases() > c.FirstPhase {
+			c.begin(ctx, p).want()
+		}
+	}
+	return nil
 }
 
 // begin has a play held and judged, unless that is under way. It takes what it can from the last guess at the lottery.

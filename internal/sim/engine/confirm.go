@@ -43,8 +43,7 @@ type confirmation struct {
 	// stakes holds the largest. All but the last are worth replaying.
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
-	// ownCalmUntil is when the records' lottery first did.
-	calmUntil, ownCalmUntil int64
+	calmUntil int64
 }
 
 func (r *Rehearsal) newConfirmation(s *solution) *confirmation {
@@ -74,9 +73,6 @@ func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) error
 	if err == nil {
 		c.stakes = stakes[:1+mostReplayed(r.Job.roster.Len())]
 		err = c.want(ctx, &further{held: s.held, judged: phases})
-	}
-	if err == nil && c.goesOn() {
-		c.ownCalmUntil, err = c.firstDrop(s.held)
 	}
 	for err == nil && c.goesOn() {
 		err = c.holdNext(ctx)

@@ -90,10 +90,11 @@ func (c *confirmation) judgeFurther(ctx context.Context, p *Play) (*further, err
 	})
 }
 
+// anyNeedsSwings leaves out a phase beyond a lottery that was played ahead. That will have had enough by its turn.
 func (c *confirmation) anyNeedsSwings(f *further) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.trials, func(t *trial) bool { return c.needsSwings(t, f) })
+	return slices.ContainsFunc(c.trials, func(t *trial) bool { return t.phase < len(f.Played) && c.needsSwings(t, f) })
 }
 
 // poolLuck takes a go back if one of the very largest breaks a limit more than once in a hundred, over all the

@@ -15,7 +15,7 @@ func (r *Rehearsal) hold(
 	ctx context.Context, p *Play, watch func(context.Context, *Play), progress func(float64),
 ) (*Play, error) {
 	if slices.Min(p.ShortFrom) == keyset.Never {
-		return r.Job.Conduct(ctx, p, Conductor{}) // There is nothing to simulate.
+		return (&Rehearsal{Job: r.Job}).Conduct(ctx, p, Audience{}) // There is nothing to simulate.
 	}
 	keys := r.Job.legKeys(p)
 	unplayed := &Play{Lottery: p.Lottery, ShortFrom: p.ShortFrom, Hopeless: p.Hopeless}
@@ -46,8 +46,7 @@ func (r *Rehearsal) conduct(
 	ctx context.Context, p *Play, progress func(float64), watch func(context.Context, *Play),
 ) (*Play, error) {
 	if r.Play == nil || p.finished() == p.phases() {
-		audience := Audience{Tell: func(p *Play) { watch(ctx, p) }, Progress: progress}
-		return r.Job.Conduct(ctx, p, Conductor{r.Round, r.Cast, r.Threads, r.Due, audience})
+		return r.Conduct(ctx, p, Audience{Tell: func(p *Play) { watch(ctx, p) }, Progress: progress})
 	}
 	group, ctx := parallel.WithContext(ctx)
 	watching, stop := context.WithCancel(ctx)

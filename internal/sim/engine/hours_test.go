@@ -109,6 +109,15 @@ limits: {users_failing: %s}`, c.zone, c.steps, c.limits)))
 	}
 }
 
+// switchDecisions counts those of the third phase, over the first seeds.
+func switchDecisions(t *testing.T, p *plan.Plan, people *population.Population, seeds int) map[report.Decision]int {
+	seen := map[report.Decision]int{}
+	for seed := range uint64(seeds) {
+		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
+	}
+	return seen
+}
+
 // In each of these, some hours leave the large resolver, or many small ones, without the new key when it takes over.
 func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 	testsize.Long(t)
@@ -139,10 +148,7 @@ func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 			p := rollover(c.zone, ", {id: switch, at: "+c.switched+", sign: [B]}",
 				", except: [bad-signatures, offline, upstream-down, upstream-failing]")
 			people := must.Have(population.Parse("people.yaml", []byte("groups: ["+c.groups+"]")))
-			seen := map[report.Decision]int{}
-			for seed := range uint64(12) {
-				seen[run(t, newJob(t, p, people, seed))[2].Decision]++
-			}
+			seen := switchDecisions(t, p, people, 12)
 			if seen[report.Go] > 0 || seen[report.NoGo] == 0 || seen[report.Undecided] == 0 {
 				t.Errorf("the seeds give %v", seen)
 			}
@@ -155,10 +161,7 @@ func TestNoGoRestsOnTheHourAtWhichAFailureBegins(t *testing.T) {
 	p := rollover("", ", {id: switch, at: 60d, sign: [B]}", ", peak: 100%")
 	people := must.Have(population.Parse("people.yaml",
 		[]byte("groups: [{name: box, count: 1, updates: manual, repair_after: 48h}]")))
-	seen := map[report.Decision]int{}
-	for seed := range uint64(12) {
-		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
-	}
+	seen := switchDecisions(t, p, people, 12)
 	if seen[report.Go] > 0 || seen[report.NoGo] == 0 || seen[report.Undecided] == 0 {
 		t.Errorf("the seeds give %v", seen)
 	}
@@ -188,13 +191,11 @@ func TestNoGoRestsOnTheLuckOfAFewOfACachesClients(t *testing.T) {
   {name: old, count: %d, software: powerdns, installs: [{at: 20d, anchors: [A, B]}], upstream: isp},
   {name: box, count: %d, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}]`,
 				c.caches, c.rest, c.few)))
-			seeds, seen := uint64(12), map[report.Decision]uint64{}
+			seeds := 12
 			if c.mustGo {
 				seeds = 3
 			}
-			for seed := range seeds {
-				seen[run(t, newJob(t, p, people, seed))[2].Decision]++
-			}
+			seen := switchDecisions(t, p, people, seeds)
 			if c.mustGo && seen[report.Go] < seeds || !c.mustGo && (seen[report.Go] > 0 || seen[report.NoGo] == 0) {
 				t.Errorf("the seeds give %v", seen)
 			}
@@ -216,10 +217,7 @@ limits: {users_failing: 0.0001%, peak: 0.0001%}`)))
 - {name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]}
 - {name: old, count: 1, users: 5000000, software: powerdns, anchors: [A, B], upstream: isp}
 - {name: box, count: 10, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}`)))
-	seen := map[report.Decision]int{}
-	for seed := range uint64(12) {
-		seen[run(t, newJob(t, p, people, seed))[2].Decision]++
-	}
+	seen := switchDecisions(t, p, people, 12)
 	if seen[report.NoGo] == 0 {
 		t.Fatalf("the seeds give %v", seen)
 	}

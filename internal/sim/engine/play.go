@@ -109,21 +109,12 @@ type Audience struct {
 	Progress func(share float64)
 }
 
-// A Conductor is what a process needs to take a play on: it adds up the load, and corrects the shares.
-type Conductor struct {
-	// Round, Cast, Threads and Due are as in a Rehearsal.
-	Round   func(context.Context, *Task) (*Result, error)
-	Cast    func(Casting) Company
-	Threads int
-	Due     func() bool
-	Audience
-}
-
-// Conduct returns a play as it stands at its end.
-func (j *Job) Conduct(ctx context.Context, p *Play, c Conductor) (*Play, error) {
+// Conduct takes a play on in this process, and returns it as it stands at its end. It adds up the load, and corrects
+// the shares. Any process may do that for another's rehearsal, so it uses only Job, Round, Cast, Threads and Due.
+func (r *Rehearsal) Conduct(ctx context.Context, p *Play, audience Audience) (*Play, error) {
 	h := holding{
-		Rehearsal: &Rehearsal{Job: j, Round: c.Round, Cast: c.Cast, Threads: c.Threads, Due: c.Due},
-		order:     p, audience: c.Audience, legs: slices.Clone(p.Legs[:min(p.finished(), len(p.Legs))]),
+		Rehearsal: &Rehearsal{Job: r.Job, Round: r.Round, Cast: r.Cast, Threads: r.Threads, Due: r.Due},
+		order:     p, audience: audience, legs: slices.Clone(p.Legs[:min(p.finished(), len(p.Legs))]),
 	}
 	if p.finished() == p.phases() {
 		return p, nil

@@ -28,9 +28,6 @@ func (c *confirmation) want(ctx context.Context, f *further) error {
 
 // needsSwings reports whether those of a lottery could make a trial want more.
 func (c *confirmation) needsSwings(t *trial, f *further) bool {
-	if t.phase >= len(f.Played) { // It was played ahead, and that phase will have had enough by its turn.
-		return false
-	}
 	least, most := c.lotteriesAfter(t, f, swing{}), c.lotteriesAfter(t, f, swing{math.MaxInt64, math.MaxInt64})
 	return t.report.Decision == report.Go && max(t.wanted, least) < most
 }

@@ -42,6 +42,7 @@ func (p *part) offerAhead() bool {
 }
 
 // GetAhead has each part take about so many of those turns, as if it had had that much time since its answer.
+// Otherwise how far it comes is chance. Package play's tests choose it, to show that it changes no result.
 func (t *Troupe) GetAhead(turns int) {
 	for _, p := range t.tiers[len(t.tiers)-1] {
 		for left := turns; left > 0 && p.getAhead(t.round); {
