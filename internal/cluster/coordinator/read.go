@@ -84,7 +84,7 @@ func (c *Coordinator) Blocks(
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{Coordinator: c, job: job, inputs: inputs, phase: phase, sharesHashes: shares}
+	r := &phaseBlocks{Coordinator: c, job: job, inputs: inputs, phase: phase, sharesHashes: shares}
 	// A stored block may be wrong in spite of its checksum, so the second try trusts none.
 	for _, fill := range []func(context.Context) error{r.collectOrRebuild, r.rebuild} {
 		r.blocks = make([][]byte, job.Shards())
@@ -118,8 +118,8 @@ func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 	return err
 }
 
-// A reading gathers the verdict blocks of one phase.
-type reading struct {
+// phaseBlocks gathers the verdict blocks of one phase.
+type phaseBlocks struct {
 	*Coordinator
 	job          *engine.Job
 	inputs       journal.Inputs
@@ -131,7 +131,7 @@ type reading struct {
 // rebuilding is the priority under which readers of the same inputs take turns. No rehearsal has that priority.
 const rebuilding dispatch.Priority = -1
 
-func (r *reading) missing() (shards []int) {
+func (r *phaseBlocks) missing() (shards []int) {
 	for shard, block := range r.blocks {
 		if block == nil {
 			shards = append(shards, shard)
@@ -140,13 +140,13 @@ func (r *reading) missing() (shards []int) {
 	return shards
 }
 
-func (r *reading) take(blocks map[int][]byte) {
+func (r *phaseBlocks) take(blocks map[int][]byte) {
 	for _, shard := range r.missing() {
 		r.blocks[shard] = blocks[shard]
 	}
 }
 
-func (r *reading) collectOrRebuild(ctx context.Context) error {
+func (r *phaseBlocks) collectOrRebuild(ctx context.Context) error {
 	if err := r.collect(ctx); err != nil || r.missing() == nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (r *reading) collectOrRebuild(ctx context.Context) error {
 	return r.rebuild(ctx)
 }
 
-func (r *reading) collect(ctx context.Context) error {
+func (r *phaseBlocks) collect(ctx context.Context) error {
 	key := r.job.PhaseKey(r.phase)
 	r.take(r.outcomes.disk.Read(key))
 	if r.missing() == nil {
@@ -175,7 +175,7 @@ func (r *reading) collect(ctx context.Context) error {
 	return err
 }
 
-func (r *reading) rebuild(ctx context.Context) (err error) {
+func (r *phaseBlocks) rebuild(ctx context.Context) (err error) {
 	order := &link.Rebuild{Phase: r.phase, Shards: r.missing()}
 	if order.Shards == nil {
 		return nil

@@ -189,7 +189,7 @@ func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result
 }
 
 func (r *reviser) precedent(ctx context.Context, phase int) (engine.Precedent, error) {
-	stored := &reading{Coordinator: r.Coordinator, job: r.earlier, phase: phase}
+	stored := &phaseBlocks{Coordinator: r.Coordinator, job: r.earlier, phase: phase}
 	stored.blocks = make([][]byte, r.earlier.Shards())
 	if err := stored.collect(ctx); err != nil {
 		return engine.Precedent{}, err

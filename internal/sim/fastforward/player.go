@@ -139,7 +139,7 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	}
 	keeperOf := p.keeperOf
 	if p.history != nil {
-		p.history.cut(&Checkpoint{})
+		p.history.cut(&Saved{})
 		keeperOf = nil
 	}
 	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, key, b, p.Scene.Cache, keeperOf); err != nil {

@@ -46,7 +46,7 @@ func (s *stretch) worseThan(other *stretch) bool {
 }
 
 // points returns the curve. It includes the peak that the limits saw, which an excepted cause may dwarf.
-func (c *curve) points(peak reading) []report.Point {
+func (c *curve) points(peak worstSpan) []report.Point {
 	shown := c.worst
 	if peak.rule != "" {
 		at, found := slices.BinarySearchFunc(shown, peak.span.From,

@@ -14,8 +14,8 @@ import (
 // MaxUsers is the most users whose seconds in a minute can be added up. A phase with more stays undecided.
 const MaxUsers = math.MaxInt64 / (2 * input.Minute)
 
-// A reading is the part of a phase that comes nearest to breaking one rule, or breaks it by the most.
-type reading struct {
+// A worstSpan is the part of a phase that comes nearest to breaking one rule, or breaks it by the most.
+type worstSpan struct {
 	rule report.Rule
 	// level is the failing share that holds throughout the span. It is lowest in the stretch.
 	level   mean
@@ -23,26 +23,26 @@ type reading struct {
 	stretch stretch
 }
 
-// raise keeps the earlier of two readings with the same level, and the longer if they begin together.
-func (r *reading) raise(other *reading) {
+// raise keeps the earlier of two with the same level, and the longer if they begin together.
+func (r *worstSpan) raise(other *worstSpan) {
 	order := other.level.compare(r.level)
 	if r.rule == "" || order > 0 || order == 0 && other.span.From <= r.span.From {
 		*r = *other
 	}
 }
 
-// A limitGauge takes a reading for each rule from a phase's stretches, as they pass in order.
+// A limitGauge finds the worstSpan for each rule from a phase's stretches, as they pass in order.
 type limitGauge struct {
 	frame                  *Frame
-	peak, sustained, atEnd reading
+	peak, sustained, atEnd worstSpan
 	// rising holds the levels that have held without a break up to now, each from its span's start.
-	rising []reading
+	rising []worstSpan
 }
 
 func (g *limitGauge) pass(s *stretch, level mean) {
 	f := g.frame
 	if g.peak.rule == "" || level.compare(g.peak.level) > 0 {
-		g.peak = reading{
+		g.peak = worstSpan{
 			report.RulePeak, level, keyset.Span{From: s.From, To: f.minuteStart(f.minuteOf(s.From) + 1)}, *s,
 		}
 	}
@@ -50,7 +50,7 @@ func (g *limitGauge) pass(s *stretch, level mean) {
 		g.hold(s, level)
 	}
 	if s.To == f.phase.To {
-		g.atEnd = reading{
+		g.atEnd = worstSpan{
 			report.RuleLastMinute, level, keyset.Span{From: f.minuteStart(f.minuteOf(s.To - 1)), To: s.To}, *s,
 		}
 		g.fallTo(mean{0, 1}, s.To)
@@ -60,7 +60,7 @@ func (g *limitGauge) pass(s *stretch, level mean) {
 // hold follows the level outside the grace.
 func (g *limitGauge) hold(s *stretch, level mean) {
 	from := max(s.From, g.frame.graceEnd)
-	g.rising = append(g.rising, reading{report.RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
+	g.rising = append(g.rising, worstSpan{report.RuleSustained, level, keyset.Span{From: g.fallTo(level, from)}, *s})
 }
 
 // fallTo ends the levels that are at least as high as a new one, and returns since when the new one has held.
@@ -77,13 +77,13 @@ func (g *limitGauge) fallTo(level mean, now int64) (since int64) {
 	return since
 }
 
-// tightest returns the reading with the least margin, and that margin in users. It is negative if the rule is broken.
-func (g *limitGauge) tightest(users int64) (reading, *big.Rat) {
-	margin := func(r reading) *big.Rat {
+// tightest returns the worstSpan with the least margin, and that margin in users. It is negative if the rule is broken.
+func (g *limitGauge) tightest(users int64) (worstSpan, *big.Rat) {
+	margin := func(r worstSpan) *big.Rat {
 		return new(big.Rat).Sub(shareOf(users, g.frame.allowedPPB(r.rule)), r.level.exactly())
 	}
-	taken := slices.DeleteFunc([]reading{g.sustained, g.atEnd, g.peak}, func(r reading) bool { return r.rule == "" })
-	least := slices.MinFunc(taken, func(a, b reading) int { return margin(a).Cmp(margin(b)) })
+	taken := slices.DeleteFunc([]worstSpan{g.sustained, g.atEnd, g.peak}, func(r worstSpan) bool { return r.rule == "" })
+	least := slices.MinFunc(taken, func(a, b worstSpan) int { return margin(a).Cmp(margin(b)) })
 	return least, margin(least)
 }
 
@@ -133,7 +133,7 @@ func (f *Frame) judge(p *report.Phase, t *Tally) {
 		return
 	}
 	if f.phase.From == f.phase.To { // the baseline of a plan whose first step is at its start
-		known.peak = reading{report.RulePeak, mean{0, 1}, f.phase.Span, stretch{seconds: 1}}
+		known.peak = worstSpan{report.RulePeak, mean{0, 1}, f.phase.Span, stretch{seconds: 1}}
 		possible.peak = known.peak
 	}
 

@@ -111,7 +111,7 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	}
 	r.upkeep.planned = false // The helper may now have work, or none.
 	if u := &r.upkeep; b.RepairAfter == 0 && was.RepairAfter > 0 {
-		u.repairAt, u.lull = keyset.Never, lull{}
+		u.repairAt, u.masking = keyset.Never, masking{}
 		u.wanted = 0
 	}
 	if b.LossPPB != was.LossPPB {

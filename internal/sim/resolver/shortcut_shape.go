@@ -35,7 +35,7 @@ func (s *State) dates() [datesInState]*int64 {
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
 		&s.losses[Refetch].until, &s.losses[Probe].until,
 		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
-		&s.upkeep.lull.repairAt, &s.upkeep.lull.until,
+		&s.upkeep.masking.repairAt, &s.upkeep.masking.until,
 	}
 }
 

@@ -14,9 +14,9 @@ type upkeep struct {
 	// repairAt is when the owner will step in, and refreshAt when the helper will next find work.
 	// Each may be keyset.Never.
 	repairAt, refreshAt int64
-	// lull is zero unless its owner's time was running when it began to get a set that has expired.
-	lull lull
-	late lateRepair
+	// masking is zero unless its owner's time was running when it began to get a set that has expired.
+	masking masking
+	late    lateRepair
 	// wanted holds the keys that the owner will have to add.
 	wanted keyset.Keys
 	// signers holds those of the last set that it received, if its owner may ever go by that.
@@ -28,9 +28,9 @@ type upkeep struct {
 	sighting sighting
 }
 
-// A lull is a time in which a resolver that lacks a key fails on an expired set instead. If that is over by until, its
+// A masking is a time in which a resolver that lacks a key fails on an expired set instead. If that is over by until, its
 // owner keeps to repairAt. A cache may hand such a set on for the rest of its TTL, and whether it does is luck.
-type lull struct{ repairAt, until int64 }
+type masking struct{ repairAt, until int64 }
 
 // A sighting is the new keys that a helper has found in its runs since some time, with no install in between.
 type sighting struct {
@@ -85,14 +85,14 @@ func (r *Resolver) awaitOwner(wanted keyset.Keys, expired *keyset.KeySet, now in
 	u := &r.upkeep
 	switch running := u.repairAt != keyset.Never; {
 	case wanted == 0 && expired == nil:
-		u.repairAt, u.lull = keyset.Never, lull{}
+		u.repairAt, u.masking = keyset.Never, masking{}
 	case wanted == 0 && running:
-		u.repairAt, u.lull = keyset.Never, lull{u.repairAt, now + expired.TTL + r.retryCycle(true)}
+		u.repairAt, u.masking = keyset.Never, masking{u.repairAt, now + expired.TTL + r.retryCycle(true)}
 	case wanted == 0, running:
-	case u.lull != lull{} && now <= u.lull.until:
-		u.repairAt, u.lull = max(u.lull.repairAt, now+1), lull{}
+	case u.masking != masking{} && now <= u.masking.until:
+		u.repairAt, u.masking = max(u.masking.repairAt, now+1), masking{}
 	default:
-		u.repairAt, u.lull = max(now, r.tendedFrom())+r.behaviour.RepairAfter, lull{}
+		u.repairAt, u.masking = max(now, r.tendedFrom())+r.behaviour.RepairAfter, masking{}
 	}
 }
 

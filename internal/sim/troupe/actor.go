@@ -38,11 +38,11 @@ type part struct {
 	actors []actor
 	// runners is nil if there is no room for them, and nobody then stands in for each.
 	// If folded is not nil, it holds only those of the actor at hand.
-	runners     []runners
-	folded      *folded
-	nobody      runners
-	middles     pile[fastforward.Runner]
-	checkpoints []*fastforward.Checkpoint
+	runners []runners
+	folded  *folded
+	nobody  runners
+	middles pile[fastforward.Runner]
+	saves   []*fastforward.Saved
 	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
 	// which it was played again, and when it needs its next turn. A version is the round that began the log.
 	keys                []draw.Key
@@ -101,7 +101,7 @@ type part struct {
 	each   int
 	tidied int64
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare the bytes that are left for
-	// checkpoints and middles.
+	// saves and middles.
 	left, furthest int32
 	spare          int64
 	// floodsLeft is the reach of that actor's floods.

@@ -131,11 +131,11 @@ func (p *part) bring(a *actor, base *fastforward.Runner) error {
 	return err
 }
 
-// save keeps a checkpoint of the resolver at hand, if it took enough steps to bring it.
+// save keeps a copy of the resolver at hand, if it took enough steps to bring it.
 func (p *part) save(a *actor, steps int64) {
-	// Playing so many steps again costs as much as a checkpoint.
+	// Playing so many steps again costs as much as a copy.
 	const worthSaving, worthSavingAgain = 24, 4
-	const bytes = unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{})
+	const bytes = unsafe.Sizeof(fastforward.Saved{}) + 2*unsafe.Sizeof(population.Behaviour{})
 	// A few that each turn would take from the origin through all of an overload may cost more than everybody else.
 	const dear, bytesForDear = 128, 8 << 20
 	var overdraft int64
@@ -144,12 +144,12 @@ func (p *part) save(a *actor, steps int64) {
 	}
 	switch {
 	case a.saved == 0 && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes, overdraft):
-		p.checkpoints = append(p.checkpoints, new(fastforward.Checkpoint))
-		a.saved, p.drawn.kept = int32(len(p.checkpoints)), true
+		p.saves = append(p.saves, new(fastforward.Saved))
+		a.saved, p.drawn.kept = int32(len(p.saves)), true
 	case a.saved == 0 || steps <= worthSavingAgain:
 		return
 	}
-	p.player.Save(p.checkpoints[a.saved-1])
+	p.player.Save(p.saves[a.saved-1])
 }
 
 // takeUp gives the player the latest that is kept of an actor, and returns from when that can tell.
@@ -157,11 +157,11 @@ func (p *part) save(a *actor, steps int64) {
 func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error) {
 	origin := p.Root.Origin
 	switch {
-	case base.Stands() && base.IsWhole() && (a.saved == 0 || p.checkpoints[a.saved-1].At < base.Next()):
+	case base.Stands() && base.IsWhole() && (a.saved == 0 || p.saves[a.saved-1].At < base.Next()):
 		p.player.RunOn(base, p.cue.Frontier-base.LongestFetch(), nil, 0)
 		return origin, p.player.TakeOver(base, a.key, p.behaviourOf(a))
 	case a.saved != 0:
-		saved := p.checkpoints[a.saved-1]
+		saved := p.saves[a.saved-1]
 		return saved.At, p.player.Resume(saved)
 	case a.silent:
 		drawn, err := p.Roster.Cache(int(a.index))
@@ -176,7 +176,7 @@ func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error
 
 func (p *part) behaviourOf(a *actor) *population.Behaviour {
 	if a.saved != 0 {
-		return p.checkpoints[a.saved-1].Behaviour()
+		return p.saves[a.saved-1].Behaviour()
 	}
 	if p.drawn.Resolver == nil || p.drawn.index != a.index {
 		if p.drawn.Resolver == nil || p.drawn.kept {
@@ -193,6 +193,6 @@ func (p *part) behaviourOf(a *actor) *population.Behaviour {
 type lastDrawn struct {
 	*population.Resolver
 	index int32
-	// kept is set once a checkpoint points into it, so that no other resolver may be drawn there.
+	// kept is set once a saved resolver points into it, so that no other resolver may be drawn there.
 	kept bool
 }
