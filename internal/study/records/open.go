@@ -11,6 +11,15 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
+// OpenNamed is Open for a run as it now stands.
+func OpenNamed(ctx context.Context, svc service.Service, name string) (*Run, error) {
+	run, err := svc.Run(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return Open(ctx, svc, run)
+}
+
 // Open prepares to read the records of a run on its own seed.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
 	return OpenOnSeed(ctx, svc, run, strconv.FormatUint(run.Seed, 10))

@@ -63,7 +63,7 @@ func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.
 	if err != nil {
 		return nil, nil, err
 	}
-	run, err := g.openRun(ctx, r.Run)
+	run, err := records.OpenNamed(ctx, g.scratch.Service, r.Run)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -410,13 +410,5 @@ func hasCause(p report.Phase, causes []verdict.Cause) bool {
 }
 
 func (s *search) open(ctx context.Context, t *trial) (*records.Run, error) {
-	return s.openRun(ctx, t.Run)
-}
-
-func (s *search) openRun(ctx context.Context, name string) (*records.Run, error) {
-	run, err := s.scratch.Service.Run(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return records.Open(ctx, s.scratch.Service, run)
+	return records.OpenNamed(ctx, s.scratch.Service, t.Run)
 }

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 )
 
@@ -38,7 +39,7 @@ func (s *study) rankPromisers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opened, err := s.open(ctx, r.Run)
+	opened, err := records.OpenNamed(ctx, s.scratch.Service, r.Run)
 	if err != nil {
 		return err
 	}

@@ -78,16 +78,8 @@ func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value s
 	return changes, nil
 }
 
-func (s *study) open(ctx context.Context, name string) (*records.Run, error) {
-	run, err := s.scratch.Service.Run(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return records.Open(ctx, s.scratch.Service, run)
-}
-
 func (s *study) fetchShares(ctx context.Context) error {
-	base, err := s.open(ctx, s.base.Run)
+	base, err := records.OpenNamed(ctx, s.scratch.Service, s.base.Run)
 	if err == nil {
 		s.shares, err = base.Shares(ctx)
 	}
