@@ -142,6 +142,8 @@ func (h *holding) follow(phase keyset.Span) (bool, error) {
 	}
 	s := &t.ahead[0]
 	stop := min(s.To, t.until, h.nextLook(phase, func(at int64) bool { return t.shares.MaySettle(at, at) }))
+	// A trail holds how the play stood only after all that stirred in a stretch. So one that is not still is taken
+	// from its beginning, through all of that and in its own phase, or not at all.
 	if now < s.From || stop <= now || !s.isStill() && (now > s.From || stop < s.Stirred || s.Phase != h.Phase) {
 		t.ahead = nil
 		return false, nil

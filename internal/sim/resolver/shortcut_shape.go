@@ -81,6 +81,8 @@ const (
 func isSet(date int64) bool { return date != 0 && date != keyset.Never && date != keyset.Always }
 
 // Shape fills in the resolver's. It has none while it remembers anything else that is its own.
+// Resolvers of one Class and Shape must fare alike. So whatever a rule reads and a Shape cannot hold denies it one.
+// That is always safe, since the rules then play the resolver themselves.
 func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	frozen, hurried := r.life.frozen, r.isHurried()
 	if !r.life.born || r.evidence.sight.has(isOwn) || r.cache.hurried && !hurried ||

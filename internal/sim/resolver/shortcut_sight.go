@@ -41,6 +41,8 @@ func (r *Resolver) sight(i int) Sight {
 	o := b.Observation(i)
 	s := Sight{keys: r.keysShown(o), traits: isDue}
 	s.note(isFirst, i == 0)
+	// A Sight can describe only dated observations in strict order, of a resolver without mends whose first install
+	// follows both its birth and its first observation.
 	s.note(isOwn, !o.Observed || len(r.mends) > 0 ||
 		i > 0 && b.SeenBefore[i-1].At >= o.At || i < len(b.SeenBefore) && b.Observation(i+1).At <= o.At ||
 		len(b.Installs) > 0 && (b.Installs[0].At <= b.Born || i == 0 && b.Installs[0].At <= o.At))
