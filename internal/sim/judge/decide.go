@@ -82,7 +82,8 @@ func (g *limitGauge) tightest(users int64) (worstSpan, *big.Rat) {
 	margin := func(r worstSpan) *big.Rat {
 		return new(big.Rat).Sub(shareOf(users, g.frame.allowedPPB(r.rule)), r.level.exactly())
 	}
-	taken := slices.DeleteFunc([]worstSpan{g.sustained, g.atEnd, g.peak}, func(r worstSpan) bool { return r.rule == "" })
+	taken := slices.DeleteFunc([]worstSpan{g.sustained, g.atEnd, g.peak},
+		func(r worstSpan) bool { return r.rule == "" })
 	least := slices.MinFunc(taken, func(a, b worstSpan) int { return margin(a).Cmp(margin(b)) })
 	return least, margin(least)
 }

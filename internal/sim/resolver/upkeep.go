@@ -28,8 +28,8 @@ type upkeep struct {
 	sighting sighting
 }
 
-// A masking is a time in which a resolver that lacks a key fails on an expired set instead. If that is over by until, its
-// owner keeps to repairAt. A cache may hand such a set on for the rest of its TTL, and whether it does is luck.
+// A masking is a time in which a resolver that lacks a key fails on an expired set instead. If that is over by until,
+// its owner keeps to repairAt. A cache may hand such a set on for the rest of its TTL, and whether it does is luck.
 type masking struct{ repairAt, until int64 }
 
 // A sighting is the new keys that a helper has found in its runs since some time, with no install in between.
