@@ -63,7 +63,7 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *root.World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.Worlds {
-		calm := len(w.Hazards)+len(w.Leftovers) == 0 && w.LastBadData == keyset.Always
+		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries) == 0 && w.LastBadData == keyset.Always
 		if keeperOf == nil || calm && w.Phases[len(w.Phases)-1].Stolen == 0 {
 			continue
 		}
@@ -85,11 +85,12 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 	for _, span := range w.Leftovers {
 		c.untimed = append(c.untimed, untimedDoubt{Span: span, causes: way.ofBogus(verdict.SetOf(verdict.StaleZSK))})
 	}
-	if left := w.BadDataLeft(b); w.LastBadData != keyset.Always && left.From < left.To {
-		causes := way.ofBogus(verdict.SetOf(verdict.BadSignatures))
-		c.untimed = append(c.untimed, untimedDoubt{Span: left, causes: causes})
-	}
 	for at, f := range chain {
+		if left := w.BadDataLeft(f.Behaviour); w.LastBadData != keyset.Always && left.From < left.To {
+			causes := way.ofBogus(verdict.SetOf(verdict.BadSignatures))
+			c.untimed = append(c.untimed, untimedDoubt{Span: left, causes: causes})
+		}
+		c.addExpiries(w, f, way)
 		if f.Retimed != (keyset.Span{}) {
 			c.gaps = keyset.Span{From: min(c.gaps.From, f.Retimed.From), To: max(c.gaps.To, f.Retimed.To)}
 		}
@@ -103,6 +104,23 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 		}
 	}
 	return err
+}
+
+// addExpiries adds the doubts that come of a fetcher which may hold the copy of a site that is behind, whichever the
+// model gives it. A cache may hand that on after it has expired. Any other asks again just then.
+func (c *Account) addExpiries(w *root.World, f fetcher, way way) {
+	for _, e := range w.Expiries {
+		if f.sites>>e.Site&1 == 0 || f.sites == 1<<e.Site {
+			continue
+		}
+		causes := verdict.SetOf(verdict.SignatureExpired)
+		if f.cache {
+			causes |= verdict.SetOf(verdict.UpstreamFailing)
+		} else if s, _ := w.SitesAt(e.From, f.sites, 0); !mayEndUpAt(f.Behaviour, s.Expired, s.Up) {
+			continue
+		}
+		c.untimed = append(c.untimed, untimedDoubt{Span: e.Span, causes: way.ofBogus(causes)})
+	}
 }
 
 // addHazards adds the doubts that come of the first of some fetchers, for a time in which it is untimed.

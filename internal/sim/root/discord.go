@@ -88,3 +88,24 @@ func (w *World) Detours(punctual bool) []keyset.Span {
 	}
 	return w.Discord
 }
+
+// An Expiry is the time from when a set's RRSIGs expire, for as long as a copy from a site that is behind may last.
+type Expiry struct {
+	keyset.Span
+	Site int
+}
+
+// findExpiries lists those whose copy can be fetched in the time of this layout.
+func (w *World) findExpiries() (expiries []Expiry) {
+	for site, served := range w.Served {
+		for _, s := range served.Stretches {
+			set := &w.Sets[s.Set]
+			last := min(s.To, set.Expiration+1, w.Lasts.To) - 1
+			if behind, _ := keyset.Within(w.Discord, last); behind && last >= max(s.From, w.Lasts.From) &&
+				last+set.TTL > set.Expiration {
+				expiries = append(expiries, Expiry{keyset.Span{From: set.Expiration + 1, To: last + set.TTL + 1}, site})
+			}
+		}
+	}
+	return expiries
+}

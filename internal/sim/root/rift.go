@@ -1,8 +1,6 @@
 package root
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -33,16 +31,22 @@ func (w *World) findRifts() {
 		for _, frozen := range site.Frozen {
 			w.LongestFreeze = max(w.LongestFreeze, frozen.To-frozen.From)
 			w.FirstFreeze, w.EverFrozen = min(w.FirstFreeze, frozen.From), w.EverFrozen|1<<i
-			copied := site.Newest(frozen.From - 1)
-			sets := w.Sets[w.SetAt(copied):]
-			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
-			if k := slices.IndexFunc(sets, func(set keyset.KeySet) bool { return set.ZoneSince > copied }); k >= 0 {
-				add(frozen, sets[k].From, w.DataTTL)
-			}
+			set := &w.Sets[w.SetAt(site.Newest(frozen.From-1))]
+			add(frozen, set.ZoneUntil, set.TTL)
 		}
+		behind := site.Frozen
 		if site.Propagation > w.Fastest+HarmlessLag {
+			behind = []keyset.Span{{From: keyset.Always, To: keyset.Never}}
 			for _, s := range w.Served[i].Stretches {
 				add(s.Span, w.Sets[s.Set].ZoneUntil, w.Sets[s.Set].TTL)
+			}
+		}
+		for _, span := range behind { // The others may drop a ZSK sooner than it does, while its data still needs that.
+			for k := 1; k < len(w.Sets); k++ {
+				set := &w.Sets[k]
+				if set.ZoneSince > w.Sets[k-1].ZoneSince && span.To > set.ZoneSince && span.From <= site.Reaches(set.From) {
+					add(keyset.Span{From: span.From, To: site.Receives(set.ZoneSince)}, set.From, w.DataTTL)
+				}
 			}
 		}
 	}

@@ -46,6 +46,7 @@ type World struct {
 	Vouchers [][]keyset.Keys
 	// OneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	OneSiteOut []keyset.Span
+	Expiries   []Expiry
 	rifts      []rift
 	relics     []relic
 	// LongestTTL is that of any key set.

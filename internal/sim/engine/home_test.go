@@ -1,0 +1,68 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
+)
+
+// One site of two is behind, and is the home of nearly everybody or of nearly nobody.
+func TestNoResolverValidatesByItsHome(t *testing.T) {
+	const (
+		hasty    = "max_ttl: 8d, zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 5d}"
+		careful  = "max_ttl: 3d, zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 9d}"
+		unrolled = "zsk: {algorithm: RSASHA256}"
+		lapses   = "frozen: [{from: 5d, for: 99d}]" // Its set expires on day 26.
+		clients  = "{name: isp, count: 1, software: unbound}, {name: box, count: 9, software: dnsmasq, upstream: isp}"
+	)
+	for name, c := range map[string]struct {
+		zone, site, groups string
+		validate           int64
+	}{
+		"it froze after a hasty roll":        {hasty, "frozen: [{from: 21d, for: 6d}]", "{name: g, count: 9}", 0},
+		"it is slow through a hasty roll":    {hasty, "propagation: 2d", "{name: g, count: 9}", 0},
+		"it froze after a careful roll":      {careful, "frozen: [{from: 21d, for: 9d}]", "{name: g, count: 9}", 9},
+		"it is slow through a careful roll":  {careful, "propagation: 2d", "{name: g, count: 9}", 9},
+		"its set expires":                    {unrolled, lapses, "{name: g, count: 9, software: dnsmasq}", 0},
+		"a program goes on to another site":  {unrolled, lapses, "{name: g, count: 9, software: unbound}", 9},
+		"a cache may hand on an expired set": {unrolled, lapses, clients, 1},
+	} {
+		for _, share := range []string{"99.9%", "0.1%"} {
+			p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 40d
+zone: {dnskey_ttl: 48h, signature_validity: 26d, resign_every: 10d, %s}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: %s, %s}, {name: b}]
+steps: [{id: look, at: 26d}, {id: late, at: 26d6h}]`, c.zone, share, c.site)))
+			people := must.Have(population.Parse("people.yaml", []byte("groups: ["+c.groups+"]")))
+			if got := run(t, newJob(t, p, people, 1))[1].Validates; got != c.validate {
+				t.Errorf("if %s and it has a share of %s, %d validate, want %d", name, share, got, c.validate)
+			}
+		}
+	}
+}
+
+// The plain cache may hand on bad data until day 22, and the PowerDNS remembers that for an hour more.
+func TestACacheRemembersARetiredSitesBadDataForItsClients(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2027-01-01
+end: 30d
+zone: {dnskey_ttl: 1h, max_ttl: 48h, signature_validity: 40d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 10d, for: 2h, kind: bad-data-signatures}]}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a}, {name: b, frozen: [{from: 10d1h, for: 99d}], changes: [{at: 20d, share: 0%}]}]
+steps: [{id: soon, at: 22d30m}, {id: late, at: 22d2h}]`)))
+	phases := run(t, newJob(t, p, must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: top, count: 1, software: powerdns, validation: 'off'}
+- {name: isp, count: 1, software: powerdns, upstream: top}
+- {name: box, count: 9, software: dnsmasq, upstream: isp}`))), 1))
+	if soon, late := phases[1].Validates, phases[2].Validates; soon != 0 || late != 10 {
+		t.Errorf("%d validate within that hour, and %d after it", soon, late)
+	}
+}
