@@ -39,6 +39,8 @@ Times are of the first look on one thread, from single runs. The sheets of 19 la
 
 Doing without the automaton would be a proof. With a stand-in of its own for each resolver's lives, that took 2.1 s for `halvard` against 0.9, 3.1 against 0.8 for `nightly`, and 5.4 against 0.9 for `lossy-chain`.
 
+All that kept the order out of the figures, but not [the plan's future](bugs/the-future-cut-a-samples-series.md). The tries are now cut anew by a rule of their own, without counting every life, and the last two mends are gone.
+
 ## Figures in a played phase
 
 The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census, and so does a small one after a million tries, [unless all is played](bugs/play-all-estimated-the-load.md).

@@ -47,7 +47,7 @@ end: 2h
 	}
 }
 
-// A sample's figures go by how its tries are cut into series, and that goes by each resolver's class.
+// A sample's figures go by how its tries are cut into series, and a scheduler does that by the whole plan.
 func TestThePlansEndReachesNoFigureOfASample(t *testing.T) {
 	const sample = "groups: [{name: all, count: 17000, software: powerdns, restarts: [{mean_gap: %s}], %s}]"
 	const rest = `
@@ -75,7 +75,9 @@ steps: [{id: short, at: 50m, dnskey_ttl: 400s}, {id: later, at: 3h}]`,
 			longer, last := *p, len(p.Steps)
 			longer.End *= 4
 			want, got := rehearse(t, newJob(p, people, 1)), rehearse(t, newJob(&longer, people, 1))
-			knownIf(t, !cmp.Equal(want.phases[:last], got.phases[:last]), "an earlier phase has other figures")
+			if diff := cmp.Diff(want.phases[:last], got.phases[:last]); diff != "" {
+				t.Errorf("an earlier phase has other figures (-shorter +longer):\n%s", diff)
+			}
 		})
 	}
 }

@@ -41,7 +41,7 @@ func NewChange(sites int) *Change {
 // Replace puts the resolvers of one shard in the place of another's. Each comes with its own population's Taker.
 func (c *Change) Replace(earlier *Taker, before *population.Shard, later *Taker, after *population.Shard) error {
 	if !slices.Equal(earlier.grains, later.grains) || earlier.patience != later.patience ||
-		earlier.player.Rough != later.player.Rough {
+		earlier.teller.Rough != later.teller.Rough {
 		return ErrRecount
 	}
 	was, err := earlier.Take(before)

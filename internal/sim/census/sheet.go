@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
 // A sheet is what one shard sends. Only processes of one model read it, and it can always be taken again.
@@ -54,12 +55,17 @@ func (s *sheet) reset(sites int) {
 	}
 }
 
-// add notes the tries of a log that are in any of some views, or all if those are nil.
-func (s *sheet) add(log []load.Tries, views []View, w weight, doubtful bool) {
-	for i := range log {
-		t, shown := &log[i], views == nil
+// add notes the tries of a log that are in a span and in any of some views, unless those are nil.
+func (s *sheet) add(log []load.Tries, span keyset.Span, views []View, w weight, doubtful bool) {
+	for _, t := range log {
+		t.First, t.Last = int32(t.From(span.From)), int32(min(int64(t.Last), span.To-1))
+		if t.First > t.Last {
+			continue
+		}
+		t.Last -= (t.Last - t.First) % max(t.Period, 1)
+		shown := views == nil
 		for k := 0; k < len(views) && !shown; k++ {
-			shown = views[k].shows(t)
+			shown = views[k].shows(&t)
 		}
 		if !shown {
 			continue
@@ -71,17 +77,23 @@ func (s *sheet) add(log []load.Tries, views []View, w weight, doubtful bool) {
 		if doubtful || t.Doubtful {
 			place += len(s.columns) / 2
 		}
-		if f.times > 0 && f.weight > 0 {
-			s.columns[place].add(f, t.First, t.Last)
+		switch c := &s.columns[place]; {
+		case f.times == 0 || f.weight == 0:
+		case t.Period <= 0 || t.Last-t.First > t.Period:
+			c.add(f, t.First, t.Last)
+		default: // So few are not worth a form of their own.
+			for f.period = 0; t.First <= t.Last; t.First += t.Period {
+				c.add(f, t.First, t.First)
+			}
 		}
 	}
 }
 
-// coarsen notes a grain at each site that a log has loaded.
+// coarsen notes a grain from a second on, at each site that a sorted log has loaded before that.
 func (s *sheet) coarsen(log []load.Tries, from, grain int64) {
 	var noted uint64
 	for _, t := range log {
-		if noted>>t.Site&1 == 0 {
+		if noted>>t.Site&1 == 0 && int64(t.First) < from {
 			s.columns[t.Site].add(form{times: grain}, int32(from), int32(from))
 		}
 		noted |= 1 << t.Site

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,20 +15,20 @@ import (
 
 // A Taker notes what the sample sends, in one shard after another. Use one for each goroutine.
 type Taker struct {
-	// player is the one at work: the usual one, or one apart, which is nil until it is needed.
-	player, usual, apart *fastforward.Player
-	grains               []int64
+	player *fastforward.Player
+	grains []int64
 	// views holds those of the look that are not empty. It logs from the second from, and stops at each of stops.
 	views []View
 	from  int64
 	stops []int64
-	// patience is how many entries a resolver logs before it may be left out, and most how many it may now.
+	// patience is how many entries a resolver logs before it may be left out, and most how many the one at hand does.
 	patience, most int
-	log            load.Log
-	drawn          population.Resolver
-	sheet          sheet
-	// before holds the sheet's columns as they were before the behaviour at hand.
-	before []column
+	// No entry of the log begins after the second reach. All that counts of the one at hand is before until.
+	reach, until int64
+	teller       resolver.Reteller
+	log          load.Log
+	drawn        population.Resolver
+	sheet        sheet
 	// anything says, by a cache's index, whether it is opaque and has no candidates.
 	anything map[int]bool
 }
@@ -36,7 +37,7 @@ type Taker struct {
 func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	const entriesInAll = 1 << 24
 	t := &Taker{
-		player: player, usual: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
+		player: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
 	}
 	switch {
@@ -46,10 +47,13 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 		t.patience *= 2
 	}
 	t.planStops(sample.Views)
-	player.Eager, player.Rough = true, !Everybody(sample.Resolvers)
+	player.Eager = true
+	t.teller = resolver.Reteller{Rough: !Everybody(sample.Resolvers), Enough: t.isFull}
 	t.log.Grown = func(_ int, at int64) {
+		t.reach = max(t.reach, at)
 		if t.isFull() {
-			t.player.Shorten(at + 1)
+			t.until = min(t.until, t.reach+1)
+			t.player.Shorten(t.until)
 		}
 	}
 	return t
@@ -146,77 +150,90 @@ func loudness(b *population.Behaviour) int64 {
 	return max(int64((resolver.Loudest(b)+load.PerSecond-1)/load.PerSecond), 1)
 }
 
-// follow notes what a behaviour sends. The figures depend on how that is cut into series, and so on which events the
-// automaton has. If that lacks room, which depends on who came first, the behaviour is therefore played with another.
+// follow notes what a behaviour sends.
 func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	scene, w := t.player.Scene, t.weigh(b)
 	relays, loads, err := resolver.WayToRoot(scene.World, b, scene.Shares.Lottery, scene.Cache)
 	if err != nil || !loads || w.floods == 0 {
 		return err
 	}
-	t.player, t.before = t.usual, append(t.before[:0], t.sheet.columns...)
-	for isNew := false; ; copy(t.sheet.columns, t.before) {
-		err = t.player.Start(t.drawn.Key, b, t.logsFrom(b))
-		if err == nil && (isNew || !t.player.Cramped()) {
-			err = t.play(b, relays, w, doubtful)
-		}
-		if err != nil || isNew || !t.player.Cramped() {
-			return err
-		}
-		isNew = t.apart == nil || t.apart == t.player
-		if isNew {
-			t.apart = t.usual.Apart()
-		}
-		t.player = t.apart
+	patience := t.patience * int(loudness(b))
+	t.most = patience
+	for doubled := int64(0); t.most < math.MaxInt32 && t.stays(doubled); doubled++ {
+		t.most *= 2
 	}
+	if err := t.play(b, relays); err != nil {
+		return err
+	}
+	// Each time that its log has doubled beyond the patience, it has an even chance to be left out, and else counts
+	// double. That bounds the cost of the restless, and keeps their mean.
+	log, from := t.log.Tries, keyset.Always
+	for ; patience < len(log) && patience <= t.most; patience *= 2 {
+		to := int64(log[patience].First)
+		t.sheet.add(log[:patience], keyset.Span{From: from, To: to}, t.views, w, doubtful)
+		w, from = weight{2 * w.tries, 2 * w.floods, 2 * w.grain}, to
+		t.sheet.coarsen(log[:patience], from, w.grain)
+	}
+	if !t.isFull() {
+		t.sheet.add(log, keyset.Span{From: from, To: t.end()}, t.views, w, doubtful)
+	}
+	return nil
 }
+
+// stays reports whether the resolver at hand goes on counting when its log has doubled once more.
+func (t *Taker) stays(doubled int64) bool { return t.drawn.Key.For(purposeSample).At(1+doubled)%2 == 1 }
 
 // logsFrom returns a second so early that a behaviour then tells of every try that counts.
 func (t *Taker) logsFrom(b *population.Behaviour) int64 {
 	return max(t.from-resolver.LongestFetchOf(b), t.player.Scene.Origin)
 }
 
-// play takes the player's resolver to the end. Each time that its log has doubled beyond the patience, it has an even
-// chance to be left out, and else counts double. That bounds the cost of the restless, and keeps their mean.
-func (t *Taker) play(b *population.Behaviour, relays resolver.Relays, w weight, doubtful bool) error {
-	scene := t.player.Scene
-	from, until := t.logsFrom(b), t.stops[len(t.stops)-1]
+// play logs a behaviour to the end, or until its log is full, and sorts that. A sample's figures go by how the tries
+// are cut into series. So the Reteller does that, and no later phase has a say in it.
+func (t *Taker) play(b *population.Behaviour, relays resolver.Relays) error {
+	from, end := t.logsFrom(b), t.end()
+	if err := t.player.Start(t.drawn.Key, b, from); err != nil {
+		return err
+	}
 	if err := t.player.Run(from); err != nil {
 		return err
 	}
-	for doubled := int64(0); ; doubled++ {
-		t.most = t.patience * int(loudness(b)) << max(doubled-1, 0)
-		t.log.Open(scene.Shares, from)
-		t.player.Connect(&t.log, relays, from)
-		if err := t.run(); err != nil {
+	t.reach, t.until = keyset.Always, end
+	t.log.Open(t.player.Scene.Shares, from)
+	t.player.Connect(unjoined{&t.log}, relays, from)
+	t.teller.Intercept(t.player.Resolver())
+	for _, stop := range t.stops {
+		t.teller.Begin(stop)
+		if err := t.player.Run(min(stop, t.until)); err != nil {
 			return err
 		}
-		from = min(t.player.Next(), until)
-		t.log.Close(from)
-		sent := t.log.Sent()
-		t.sheet.add(sent, t.views, w, doubtful)
-		if from == until {
-			return nil
-		}
-		w = weight{2 * w.tries, 2 * w.floods, 2 * w.grain}
-		t.sheet.coarsen(sent, from, w.grain)
-		if t.drawn.Key.For(purposeSample).At(1+doubled)%2 == 0 {
-			return nil
-		}
+		t.teller.Cut()
 	}
+	t.log.Close(min(t.player.Next(), end))
+	t.log.Tries = slices.DeleteFunc(t.log.Tries, func(told load.Tries) bool { return int64(told.First) >= end })
+	slices.SortFunc(t.log.Tries, inOrder)
+	return nil
 }
 
-func (t *Taker) isFull() bool { return len(t.log.Tries)+len(t.log.Draws) >= t.most }
+func (t *Taker) end() int64 { return t.stops[len(t.stops)-1] }
 
-// run plays on until the log is full.
-func (t *Taker) run() error {
-	for _, stop := range t.stops {
-		if t.player.Next() >= stop {
-			continue
-		}
-		if err := t.player.Run(stop); err != nil || t.isFull() {
-			return err
-		}
+func (t *Taker) isFull() bool { return len(t.log.Tries) > t.most }
+
+// An unjoined log leaves each series as it is.
+type unjoined struct{ *load.Log }
+
+func (u unjoined) Send(t load.Tries) { u.SendOne(&t) }
+
+func inOrder(a, b load.Tries) int {
+	if a.First != b.First {
+		return cmp.Compare(a.First, b.First)
 	}
-	return nil
+	rest := func(t *load.Tries) []int64 {
+		site := int64(t.Site)
+		if t.Doubtful {
+			site = ^site
+		}
+		return []int64{int64(t.Last), int64(t.Period), int64(t.Weight), int64(t.Way), site}
+	}
+	return slices.Compare(rest(&a), rest(&b))
 }

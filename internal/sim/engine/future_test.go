@@ -209,13 +209,22 @@ func (o outcome) under(t *testing.T, p *plan.Plan) outcome {
 	return o
 }
 
-func (o outcome) compareWithFuture(t *testing.T, future string, at int64) (compared bool) {
-	t.Helper()
-	amended := must.Have(o.job.Plan().Validated())
+// withFuture returns a changed copy of a plan, or nil. Not every change suits every case.
+func withFuture(p *plan.Plan, pop *population.Population, future string, at int64) *plan.Plan {
+	amended := must.Have(p.Validated())
 	futures[future](amended, at)
 	amended, err := amended.Validated()
-	if err != nil || o.pop.Check(amended) != nil {
-		return false // Not every change suits every case.
+	if err != nil || pop.Check(amended) != nil {
+		return nil
+	}
+	return amended
+}
+
+func (o outcome) compareWithFuture(t *testing.T, future string, at int64) (compared bool) {
+	t.Helper()
+	amended := withFuture(o.job.Plan(), o.pop, future, at)
+	if amended == nil {
+		return false
 	}
 	o.compareWith(t, amended, fmt.Sprintf("%s at %d", future, at))
 	return true

@@ -57,8 +57,6 @@ func (a *automaton) take(bytes uintptr) bool {
 type class struct {
 	resolver.Class
 	members atomic.Int64
-	// cramped is set once it has lacked the room for a node, an edge or a lull.
-	cramped atomic.Bool
 	// seed makes the hashes of its nodes its own.
 	seed uint64
 	// usual holds the first Plain nodes at which its members were found. Most of them begin at those.
@@ -125,7 +123,6 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 	if n := bucket.Load().find(hash, c, shape); n != nil {
 		return n
 	} else if a.room.Load() <= 0 {
-		c.cramp()
 		return nil
 	}
 	c.mutex.Lock()
@@ -137,8 +134,6 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 			n.next = bucket.Load()
 		}
 		c.nodes++
-	} else if n == nil {
-		c.cramp()
 	}
 	return n
 }

@@ -63,9 +63,6 @@ func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 // prolong returns until when a fork that holds until some second is the same for the resolver's home.
 // Each site's new set ends a forked edge, but few of them make a difference to one home.
 func (p *Player) prolong(cue resolver.Cue, e *edge, until int64) int64 {
-	if p.Eager && len(p.r.Upstreams) == 0 {
-		return p.lastsUntil(cue, e, until)
-	}
 	if !e.isFork {
 		return until
 	}
@@ -77,19 +74,6 @@ func (p *Player) prolong(cue resolver.Cue, e *edge, until int64) int64 {
 		until = later.until
 	}
 	return until
-}
-
-// lastsUntil is prolong, but learns what it lacks. Where an edge ends depends on who first came to it, and when.
-func (p *Player) lastsUntil(cue resolver.Cue, e *edge, until int64) int64 {
-	end := min(p.end, p.until)
-	for until < end {
-		later, next := p.edge(cue, until)
-		if later == nil || !identical(later, e) {
-			return until
-		}
-		until = next
-	}
-	return end
 }
 
 func (p *Player) setTimers() [resolver.Fetches]bool {

@@ -15,7 +15,6 @@ func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() 
 	a := p.Scene.automaton
 	known, seen := slot.Load(), p.views(now)
 	if a.room.Load() <= 0 || known != nil && known.lessons >= mostLessons || seen == unknownViews {
-		p.class.cramp()
 		return nil, now
 	}
 	learned := learn()

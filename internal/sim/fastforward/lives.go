@@ -11,7 +11,7 @@ func (p *Player) tellLives(start *edge, until, now int64) bool {
 	r, t := &p.r, &p.r.Timers
 	p.borrow(resolver.Restart, start, until, now)
 	until = p.prolong(resolver.Restarted, start, until)
-	lives := resolver.Lives{Start: &start.Effect, Rough: p.Rough}
+	var periods [resolver.Fetches]int64
 	horizon, sends := min(t.Life, p.notice, p.end, until, p.until-int64(start.lead)), start.Competed
 	for kind, set := range start.sets {
 		proof := &p.proofs.of[kind]
@@ -24,20 +24,16 @@ func (p *Player) tellLives(start *edge, until, now int64) bool {
 		case proof.errand != r.UsualErrand() || proof.took > 0 || proof.onlyAt != keyset.Never:
 			return false
 		default:
-			lives.Periods[kind], sends = proof.period, true
+			periods[kind], sends = proof.period, true
 		}
 		horizon = min(horizon, proof.until)
 	}
 	if sends && now < horizon {
 		horizon = r.StraightUntil(now, min(horizon, r.NextRisk(now)))
 	}
-	for t.Restart.Next < min(horizon, p.end) {
-		stint, ok := r.TakeStint(p.Rough, min(horizon, p.end))
-		if !ok {
-			break
-		}
-		p.toldUntil, t.Fetch = stint.To, noFetches
-		r.TellStint(stint, &lives)
+	lives := r.LivesLike(&start.Effect, periods)
+	for t.Restart.Next < min(horizon, p.end) && r.PassLives(&lives, min(horizon, p.end)) {
+		p.toldUntil, p.end = t.Restart.Next, max(p.end, t.Restart.Next) // The Wire may have called Shorten.
 	}
 	return t.Restart.Next > now
 }

@@ -94,14 +94,20 @@ func tellLives(t *testing.T, planText, people string) (single, exact, rough coun
 			r.Step()
 		}
 		for _, wire := range []*counter{&exact, &rough} {
-			player := fastforward.Player{Scene: scene, Rough: wire == &rough}
+			player := fastforward.Player{Scene: scene}
 			if err := player.Start(drawn.Key, &drawn.Behaviours[0], player.Scene.Origin); err != nil {
 				t.Fatal(err)
 			}
 			player.Resolver().Connect(wire, resolver.Relays{}, 0)
+			teller := resolver.Reteller{Rough: true, Enough: func() bool { return false }}
+			if wire == &rough {
+				teller.Intercept(player.Resolver())
+				teller.Begin(root.End)
+			}
 			if err := player.Run(root.End); err != nil {
 				t.Fatal(err)
 			}
+			teller.Cut()
 		}
 	}
 	return single, exact, rough

@@ -151,7 +151,6 @@ func (a *automaton) lull(c *class, like *lull) *lull {
 		}
 	}
 	if c.lulls == mostLulls || !a.take(unsafe.Sizeof(*like)+uintptr(len(members))*unsafe.Sizeof(member{})) {
-		c.cramp()
 		return nil
 	}
 	l := &lull{traits: like.traits, members: members, shape: &first.shape, on: first.shape.On()}

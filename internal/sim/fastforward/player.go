@@ -21,11 +21,8 @@ type Player struct {
 	// work then follows the number of restarts; this switch was not timed alone. Turn it on to tell one resolver's
 	// story. See journal/restarts.md.
 	EveryRestart bool
-	// Rough lets a Wire be told of many lives as a few series, which makes a census of nightly restarts several times
-	// quicker. It is off because single seconds are then not exact. Turn it on for a sample. See journal/coasting.md.
-	Rough bool
-	// Eager follows the automaton even for the first members of a class. How a Wire is told of the tries then does not
-	// depend on who was played before, unless it is Cramped.
+	// Eager follows the automaton even for the first members of a class, and has no Runner tell of each life.
+	// It is off because learning seldom pays for so few. Turn it on for a sample. See journal/census.md.
 	Eager bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
@@ -53,8 +50,6 @@ type Player struct {
 	lastClass *class
 	shape     resolver.Shape
 	standIn   *resolver.StandIn
-	// enrolled holds each class that an Eager player's resolver has been in, or nil if there was no room for it.
-	enrolled []*class
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
@@ -147,7 +142,6 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	}
 	p.final, p.end = final, end
 	p.Starts++
-	p.enrolled = p.enrolled[:0]
 	asked := end
 	if p.Account != nil || p.Watch != nil || p.history != nil {
 		asked = keyset.Always

@@ -94,7 +94,10 @@ func sentBy(p *fastforward.Player, key draw.Key, b *population.Behaviour, random
 		}
 	}
 	log.Close(end)
-	for _, tries := range log.Sent() {
+	for _, d := range log.Draws { // Some tries have become parts of those.
+		log.Tries = append(log.Tries, load.Tries{First: d.At, Last: d.At, Weight: d.Weight, Site: d.Site, Way: d.Way})
+	}
+	for _, tries := range log.Tries {
 		lane, weight := draw.Key(tries.Site).For(draw.Purpose(tries.Way)<<8), uint64(tries.Weight)
 		if tries.Period == load.Flowing {
 			sum += weight * (lane.At(int64(tries.Last)+1) - lane.At(int64(tries.First)))

@@ -1,7 +1,6 @@
 package fastforward
 
 import (
-	"cmp"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -57,8 +56,6 @@ type Scene struct {
 	Cache func(index int) (*population.Resolver, error)
 
 	histories sync.Map
-	// lender, unless nil, has the histories.
-	lender *Scene
 }
 
 type playedOnce struct {
@@ -69,7 +66,6 @@ type playedOnce struct {
 
 // history returns nil for an opaque cache.
 func (s *Scene) history(met population.Met, client *Player) (*history, error) {
-	s = cmp.Or(s.lender, s)
 	known, ok := s.histories.Load(met)
 	if !ok {
 		known, _ = s.histories.LoadOrStore(met, new(playedOnce))

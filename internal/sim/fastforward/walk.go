@@ -19,7 +19,6 @@ const (
 // That one has been recorded, but not shown.
 func (p *Player) walk(now int64) int64 {
 	r := &p.r
-	// Where it stops for an interruption must not depend on who was played before.
 	last := p.Steps + stepsPerInterruption
 	for repeatable := 0; ; {
 		r.Record(now)

@@ -138,17 +138,6 @@ func (l *Log) TakesSingly(first, last, period int64) bool {
 	return last < l.SinglyUntil && last-first < int64(l.Few)*period
 }
 
-// Sent returns the tries, with those that have become parts of draws.
-func (l *Log) Sent() []Tries {
-	sent := l.Tries
-	for _, d := range l.Draws {
-		if d.Weight > 0 {
-			sent = append(sent, Tries{First: d.At, Last: d.At, Weight: d.Weight, Site: d.Site, Way: d.Way})
-		}
-	}
-	return sent
-}
-
 // Flood implements Wire.
 func (l *Log) Flood(from int64, floods *Floods) {
 	from = max(from, l.from)

@@ -19,8 +19,8 @@ type cache struct {
 	ttlEnds int64
 	// choice is what it may as well be holding, had it asked another server.
 	choice Offers
-	// era is that of a set inherited from a cache.
-	era int32
+	// era is that of a set inherited from a cache. probeInterval is probeGap before any jitter.
+	era, probeInterval int32
 	// trouble is why there is no valid set. It stays as it was while a fetch is under way.
 	trouble verdict.Cause
 	// filled is set once any fetch has ended since the cache was emptied, and held if that got a set.

@@ -144,7 +144,7 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 	if r.standIn != nil {
 		r.standIn.probe, r.standIn.firstProbe = next, first
 	}
-	r.cache.probeGap = meanInterval(r.profile, next.usual)
+	r.cache.probeGap, r.cache.probeInterval = meanInterval(r.profile, next.usual), int32(next.usual)
 	gap := meanInterval(r.profile, next.now)
 	if first {
 		gap = r.firstProbeGap(now, next.now)

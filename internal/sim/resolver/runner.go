@@ -116,8 +116,9 @@ func (s *StandIn) noteRunning(from *Shape, doubt Doubt) {
 // be lost, and at telling a Wire of each life, unless the restarts of a cycle can be told as a series.
 func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 	t := &r.Timers
+	_, retold := r.Wire.(*Reteller) // A Runner knows no strands.
 	switch {
-	case len(r.Upstreams) > 0 || now >= r.World.End || now == t.Life:
+	case len(r.Upstreams) > 0 || now >= r.World.End || now == t.Life || retold:
 		return false
 	case t.Fetch[Refetch].Stage|t.Fetch[Probe].Stage != Idle:
 		return r.outcomes[Refetch].drawn || r.outcomes[Probe].drawn

@@ -107,6 +107,9 @@ func (r *Resolver) readTimers(now int64, before *[Fetches]Fetch) (ok bool) {
 func (r *Resolver) Follow(event Event, e *Effect, next *Shape, now, inherited int64) {
 	t := &r.Timers
 	r.Account.reach(r, now)
+	if event == Restart {
+		r.retellRestart()
+	}
 	if event == Life && now >= r.schedules.next {
 		r.advanceSchedules(now)
 		if !r.life.on {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -8,13 +9,49 @@ import (
 // A life is the time from one restart to the next. Where lives change nothing, a resolver with a Wire need not play
 // them. It only tells what they send.
 
-// Lives says how each of them goes.
+// Lives says how each of them goes. Two can be compared, and the zero value sends nothing.
 type Lives struct {
-	Start *Effect
-	// Periods holds that of each kind of fetch, or zero if it sends nothing. All have the UsualErrand.
-	Periods [Fetches]int64
-	// Rough lets them be told as a few series, with no less load in the mean, and in step wherever they really are.
-	Rough bool
+	// Each fetch has one try like this, but for its time and kind.
+	try load.Tries
+	// If asks is set, each start makes a fetch of the kind start.
+	asks  bool
+	start Event
+	// The next of each kind comes so long after the start, and then one in each period, unless that is zero.
+	first, periods [Fetches]int64
+	// drawnAbout is zero, unless the first probe has jitter. Then it is the mean.
+	drawnAbout int64
+}
+
+// LivesLike returns those that begin with an Effect, and in which all fetches have the UsualErrand.
+// If they send anything, it must follow StraightUntil.
+func (r *Resolver) LivesLike(start *Effect, periods [Fetches]int64) Lives {
+	l := Lives{asks: start.Competed, periods: periods}
+	if l.asks {
+		l.start = start.Rival
+	}
+	if l == (Lives{}) {
+		return l
+	}
+	l.try = r.firstTry(r.straight.way)
+	for kind, s := range start.timers {
+		switch {
+		case periods[kind] == 0:
+		case s.how != byProbeRule:
+			l.first[kind] = int64(s.after)
+		case start.firstProbe:
+			r.probeFirstAfter(&l, start.probe.now)
+		default:
+			l.first[kind] = meanInterval(r.profile, start.probe.now)
+		}
+	}
+	return l
+}
+
+func (r *Resolver) probeFirstAfter(l *Lives, interval int64) {
+	l.first[Probe] = interval
+	if r.profile.ProbeJitterPPB > 0 {
+		l.drawnAbout = meanInterval(r.profile, interval)
+	}
 }
 
 // StraightUntil returns until when, up to a horizon, each first try goes the same way and is all that it sends.
@@ -34,17 +71,42 @@ func (r *Resolver) StraightUntil(now, horizon int64) int64 {
 	return min(until, horizon)
 }
 
-// A Stint is some lives in a row: so many of one length, or else all that come at random in a span.
-type Stint struct {
-	keyset.Span
-	count, length int64
+// PassLives tells the Wire of some, from the restart that is due up to a later one before a horizon.
+// It reports whether there are any. That must be within StraightUntil.
+func (r *Resolver) PassLives(l *Lives, horizon int64) bool {
+	t := &r.Timers
+	teller, retold := r.Wire.(*Reteller)
+	if retold && !teller.pass(*l, horizon) {
+		return false
+	}
+	if !retold {
+		s, ok := r.takeStint(&t.Restart, false, horizon)
+		if !ok {
+			return false
+		}
+		r.tellStint(r.Wire, s, l)
+	}
+	for kind := range t.Fetch { // The restart comes first, and sets them anew.
+		if f := &t.Fetch[kind]; f.Due != keyset.Never {
+			f.Due = t.Restart.Next
+		}
+	}
+	return true
 }
 
-// TakeStint moves the restart that is due on to a later one, before a horizon, and returns the lives in between.
-func (r *Resolver) TakeStint(rough bool, horizon int64) (s Stint, ok bool) {
+// A stint is some lives in a row: so many of one length, or else all that come at random in a span.
+type stint struct {
+	keyset.Span
+	count, length int64
+	// rough lets them be told as a few series, with no less load in the mean, and in step wherever they really are.
+	rough bool
+}
+
+// takeStint moves a cursor on to a later restart, before a horizon, and returns the lives in between.
+func (r *Resolver) takeStint(at *population.RestartCursor, rough bool, horizon int64) (s stint, ok bool) {
 	const worthEstimating = 4
-	cursor, restarts := r.Timers.Restart, &r.restarts
-	s.From = cursor.Next
+	cursor, restarts := *at, &r.restarts
+	s.From, s.rough = cursor.Next, rough
 	if rough && restarts.NextOfCycles(s.From) >= horizon && s.From+worthEstimating*restarts.MeanGap < horizon {
 		cursor = restarts.Last(horizon)
 	} else {
@@ -55,65 +117,68 @@ func (r *Resolver) TakeStint(rough bool, horizon int64) (s Stint, ok bool) {
 	if s.To <= s.From || s.To >= horizon {
 		return s, false
 	}
-	r.Timers.Restart = cursor
+	*at = cursor
 	return s, true
 }
 
-// TellStint gives the Wire all that is sent in it. That must be within StraightUntil.
-func (r *Resolver) TellStint(s Stint, l *Lives) {
-	way, tellsStarts := r.straight.way, l.Start.Competed
-	for kind, period := range l.Periods {
+// tellStint gives a wire all that is sent in it.
+func (r *Resolver) tellStint(wire load.Wire, s stint, l *Lives) {
+	send := func(kind Event, from, to, period int64) {
+		if from < to {
+			wire.Send(l.series(kind, keyset.Span{From: from, To: to}, period))
+		}
+	}
+	tellsStarts := l.asks
+	for kind, period := range l.periods {
 		if period == 0 {
 			continue
 		}
 		kind := Event(kind)
-		first, jittered := r.firstFetchAfter(s.From, kind, l.Start)
+		first, jittered := r.firstFetchAfter(s.From, kind, l)
 		// Such a series meets each start, and can stand for its fetch.
 		meetsStarts := !jittered && first == period && s.length%period == 0 && tellsStarts
 		const worthJoining = 8
 		switch {
 		case s.count == 0:
-			r.sendSeries(kind, way, keyset.Span{From: s.From + first, To: s.To}, period)
-		case l.Rough && meetsStarts:
-			r.sendSeries(kind, way, s.Span, period)
+			send(kind, s.From+first, s.To, period)
+		case s.rough && meetsStarts:
+			send(kind, s.From, s.To, period)
 			tellsStarts = false
-		case l.Rough && jittered && s.length > worthJoining*period:
-			r.sendSeries(kind, way, keyset.Span{From: s.From + first, To: s.To}, period)
-		case (l.Rough || !jittered) && s.length/period < s.count:
+		case s.rough && jittered && s.length > worthJoining*period:
+			send(kind, s.From+first, s.To, period)
+		case (s.rough || !jittered) && s.length/period < s.count:
 			for after := first; after < s.length; after += period {
-				r.sendSeries(kind, way, keyset.Span{From: s.From + after, To: s.To}, s.length)
+				send(kind, s.From+after, s.To, s.length)
 			}
 		default:
 			for start := s.From; start < s.To; start += s.length {
-				first, _ = r.firstFetchAfter(start, kind, l.Start)
-				r.sendSeries(kind, way, keyset.Span{From: start + first, To: start + s.length}, period)
+				first, _ = r.firstFetchAfter(start, kind, l)
+				send(kind, start+first, start+s.length, period)
 			}
 		}
 	}
 	if tellsStarts && s.count == 0 {
-		r.sendSeries(l.Start.Rival, way, s.Span, r.restarts.MeanGap)
+		send(l.start, s.From, s.To, r.restarts.MeanGap)
 	} else if tellsStarts {
-		r.sendSeries(l.Start.Rival, way, s.Span, s.length)
+		send(l.start, s.From, s.To, s.length)
 	}
 }
 
 // firstFetchAfter returns how long after a start the next fetch of a kind comes, and whether that is drawn.
-func (r *Resolver) firstFetchAfter(start int64, kind Event, e *Effect) (gap int64, jittered bool) {
-	switch s := &e.timers[kind]; {
-	case s.how != byProbeRule:
-		return int64(s.after), false
-	case e.firstProbe:
-		return r.firstProbeGap(start, e.probe.now), r.profile.ProbeJitterPPB > 0
+func (r *Resolver) firstFetchAfter(start int64, kind Event, l *Lives) (gap int64, jittered bool) {
+	if kind != Probe || l.drawnAbout == 0 {
+		return l.first[kind], false
 	}
-	return meanInterval(r.profile, e.probe.now), false
+	return jitteredGap(r.key, r.World.Calendar(start), l.first[Probe], l.drawnAbout), true
 }
 
-// sendSeries tells of a fetch at the beginning of a span, and of one in each period for as long as that lasts.
-func (r *Resolver) sendSeries(kind Event, way load.Way, span keyset.Span, period int64) {
-	switch length := span.To - span.From; {
-	case length > period:
-		r.sendAnswered(kind, way, keyset.Span{From: span.From, To: span.To - (length-1)%period}, period)
-	case length > 0:
-		r.sendAnswered(kind, way, keyset.Span{From: span.From, To: span.From + 1}, 0)
+// series returns the tries of a fetch at the beginning of a span, and of one in each period for as long as that lasts.
+func (l *Lives) series(kind Event, span keyset.Span, period int64) load.Tries {
+	t := l.try
+	t.First, t.Last = int32(span.From), int32(span.From)
+	t.Answered = uint8(kind) + 1
+	if length := span.To - span.From; length > period {
+		t.Last, t.Period = int32(span.To-1-(length-1)%period), int32(period)
 	}
+	return t
 }

@@ -91,6 +91,7 @@ func allowForHurry(r, follower *Resolver, e *Effect, now int64) {
 	r.blur(&follower.cache)
 	r.cache.period = max(r.cache.period, follower.cache.period)
 	r.cache.probeGap = max(r.cache.probeGap, follower.cache.probeGap)
+	r.cache.probeInterval = max(r.cache.probeInterval, follower.cache.probeInterval)
 }
 
 func remembered(r *Resolver) []any {

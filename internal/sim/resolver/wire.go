@@ -31,6 +31,7 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 		return
 	}
 	at := f.timeOf(f.try)
+	r.strand = strand{kind, f.try}
 	tries := load.Tries{
 		First: int32(at), Last: int32(at + how.more*how.period), Period: int32(how.period),
 		Site: uint8(site), Way: g.Sites[site].Reached(way),
@@ -68,10 +69,16 @@ func (r *Resolver) sendsPlainly(kind Event, began int64) bool {
 
 // sendAnswered is a short way to tell of such fetches at its home, a period apart in a span.
 func (r *Resolver) sendAnswered(kind Event, way load.Way, span keyset.Span, period int64) {
-	r.Wire.Send(load.Tries{
-		First: int32(span.From), Last: int32(span.To - 1), Period: int32(period), Weight: uint32(r.firstWeight),
-		Site: r.route.Home, Way: way, Answered: uint8(kind) + 1,
-	})
+	t := r.firstTry(way)
+	t.First, t.Last = int32(span.From), int32(span.To-1)
+	t.Period, t.Answered = int32(period), uint8(kind)+1
+	r.strand = strand{kind: kind}
+	r.Wire.Send(t)
+}
+
+// firstTry returns one at its home, without a time.
+func (r *Resolver) firstTry(way load.Way) load.Tries {
+	return load.Tries{Weight: uint32(r.firstWeight), Site: r.route.Home, Way: way}
 }
 
 // weighFirstTry returns the queries that a fetch's first try stands for: itself, and those that are repeated because
