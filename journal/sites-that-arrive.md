@@ -26,7 +26,7 @@ Only the last was built.
 **A second look** found four rules that forgot the layout before (bugs/a-layout-forgot-the-one-before.md), and settled two leads.
 
 - In case 3389 the phase gets another key, since everybody begins again in its last second and sends nothing. Its records stay, and the test now demands that of every earlier phase. Moving the first date past the change would have had everybody begin in the new layout, and so meet it at once.
-- A first `max_reply` over 1,452 bytes gives rows from captures a candidate that loses fragments. That leaves their own records alone, and raises `needed`. But a row that had no other candidate becomes opaque, so its clients are `unknown` before the change too, and the earlier digests move. Dating that doubt instead would make every such row `unknown` whenever a large set is served, where the candidates nearly always agree. A cache that is opaque only from a date would be new to the rules. So it stays, on the safe side, and the manual says so.
+- A first `max_reply` over 1,452 bytes gives rows from captures a candidate that loses fragments. That leaves their own records alone, and raises `needed`. But a row that had no other candidate becomes opaque, so its clients are `unknown` before the change too, and the earlier digests move. That was [fixed later](bugs/larger-replies-made-a-cache-opaque.md).
 
 After those fixes, 600 fresh inputs kept their earlier digests, and 500 plays that were cut short contradicted no whole play. 40 inputs of 20,000 resolvers equalled the plain scheduler. The random tests of reuse, revisions, resumed runs and stories passed once with every input reshaped. A storm of 67,000 resolvers with four layouts had the same reports in one process and on three workers.
 

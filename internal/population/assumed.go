@@ -100,11 +100,10 @@ func (m *Manifest) Guessed() bool {
 	return slices.ContainsFunc(assumptions, func(a assumption) bool { return a.hopeful && counts[a.name] > 0 })
 }
 
-// assumedForwarders has a bit for each behaviour of an opaque resolver. It is set for a candidate that assumes
-// the upstream, and so stands for a fault of the forwarder and not of the resolver.
-func (d *drawing) assumedForwarders() (bits uint64) {
+// assuming has a bit for each candidate of an opaque resolver, which is set if that assumes something. One that assumes
+// the upstream stands for a fault of the forwarder, and not of the resolver.
+func (d *drawing) assuming(what facts.Assumed) (bits uint64) {
 	candidates, behaviour := d.field(value.Candidates), 0
-	upstream := slices.IndexFunc(assumptions, func(a assumption) bool { return a.bit == facts.AssumedUpstream })
 	for i := range int(candidates.count) {
 		c := d.child(candidates, i)
 		if !c.given() {
@@ -112,7 +111,7 @@ func (d *drawing) assumedForwarders() (bits uint64) {
 		}
 		names := d.child(c, value.Assumed-value.Software)
 		for j := range int(names.count) {
-			if name := d.child(names, j); name.given() && int(name.value) == upstream {
+			if name := d.child(names, j); name.given() && 1<<name.value == what {
 				bits |= 1 << behaviour
 			}
 		}

@@ -124,6 +124,7 @@ func (r *Roster) meetCaches(client *Resolver) {
 				return
 			}
 			if !cache.Opaque && cache.Changing && len(client.Behaviours) <= MaxBehaviours {
+				client.OpenPath = client.OpenPath || cache.OpenPath
 				r.meetCache(client, own, first, u, cache.Behaviours)
 			}
 		}

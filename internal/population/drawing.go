@@ -65,6 +65,9 @@ func (d *drawing) begin(r *Resolver) {
 	}
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
 	r.Resized, r.Changing = d.resized(), d.field(value.SettingsBefore).count > 0
+	if r.Opaque && d.hasOpenPath() {
+		r.Opaque, r.Changing, r.OpenPath = false, true, true
+	}
 }
 
 func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
@@ -98,7 +101,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 		}
 	}
 	d.begin(r)
-	if !r.Opaque {
+	if !r.Opaque && !r.OpenPath {
 		add(d)
 		return
 	}
@@ -109,6 +112,9 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			as := drawing{program: d.program, roster: d.roster, recipe: &overlaid, key: d.key}
 			add(&as)
 		}
+	}
+	if r.OpenPath {
+		d.dateOpenPath(r)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
@@ -92,7 +93,7 @@ func (s *Shard) keepPromises(d *drawing, r *Resolver, named uint64) (first int64
 	courses, known := d.courses()
 	var forwarders uint64
 	if r.Opaque {
-		forwarders = d.assumedForwarders()
+		forwarders = d.assuming(facts.AssumedUpstream)
 	}
 	for k := range r.Behaviours {
 		candidate, v := k/len(courses), &courses[k%len(courses)]

@@ -126,7 +126,9 @@ func (w *World) Derive(r Record) Derived {
 			d.row[f] = r.Registered.Row[f]
 		}
 	case plain:
-		d.setWays(d.observe(d.trafficWays(d.signalledWays(ways))))
+		ways = d.observe(d.trafficWays(d.signalledWays(ways)))
+		d.setWays(ways)
+		d.openFragments(ways)
 	default: // Candidates that are drawn cannot be given the looks.
 		d.observe(nil)
 		d.row[value.Candidates] = ""

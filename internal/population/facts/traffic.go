@@ -152,15 +152,20 @@ func (r *rowReader) traffic() {
 	}
 }
 
-// trafficWays adds the ways that stay open for a resolver which only the root's traffic has registered.
-func (d *derivation) trafficWays(ways []value.Row) []value.Row {
-	var seen, fetches bool
+// captured reports whether only the root's traffic has registered the resolver, and whether it fetched the keys there.
+func (d *derivation) captured() (only, fetches bool) {
 	for i := range d.facts {
 		if f := &d.facts[i]; f.Field == fieldTraffic {
-			seen, fetches = true, fetches || f.Value == fetchesKeys
+			only, fetches = true, fetches || f.Value == fetchesKeys
 		}
 	}
-	if !seen || d.registered != nil && !IsSignal(d.registered.Row[value.Source]) {
+	return only && (d.registered == nil || IsSignal(d.registered.Row[value.Source])), fetches
+}
+
+// trafficWays adds the ways that stay open for such a resolver under any plan.
+func (d *derivation) trafficWays(ways []value.Row) []value.Row {
+	only, fetches := d.captured()
+	if !only {
 		return ways
 	}
 	if !d.signalled && !d.keysGiven && d.latest[value.Updates] == nil && d.answer == nil {
@@ -173,10 +178,23 @@ func (d *derivation) trafficWays(ways []value.Row) []value.Row {
 	if d.latest[value.TCP] == nil && d.row[value.TCP] != tcpOff {
 		ways = withEither(ways, value.TCP, tcpBlocked)
 	}
-	if d.row[value.Fragments] == "" && d.mayGetFragments() {
-		ways = withEither(ways, value.Fragments, fragmentsLost)
-	}
 	return ways
+}
+
+// openFragments sets the row's ways again, now also without fragments, if such a resolver may be sent any.
+// Where the row had only one way, the other says that it assumes the path, by which package population knows it.
+func (d *derivation) openFragments(ways []value.Row) {
+	if d.row[value.Fragments] != "" || !d.mayGetFragments() {
+		return
+	}
+	if only, _ := d.captured(); !only {
+		return
+	}
+	both := withEither(ways, value.Fragments, fragmentsLost)
+	for i := len(ways); i < len(both) && d.row[value.Updates] != opaque; i++ {
+		both[i][value.Assumed] = AssumedPath.stored()
+	}
+	d.setWays(both)
 }
 
 // withEither returns the ways, and then each again with another value of a field.

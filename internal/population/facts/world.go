@@ -61,13 +61,21 @@ func OutlineOf(t *keyset.Timeline) Outline {
 	for i := range t.Sites {
 		o.MaxReply = max(o.MaxReply, t.Sites[i].MaxReply)
 	}
-	fragments := func(s keyset.Site) bool { return s.MaxReply > wholeOverIPv6 }
-	for _, later := range t.Layouts[1:] { // No row can tell any other change, so that leaves the phases their keys.
-		if o.MaxReply <= wholeOverIPv6 && slices.ContainsFunc(later.Sites, fragments) {
-			o.MaxReply = keyset.MaxReplyBytes
-		}
+	// No row can tell any other change, so that leaves the phases their keys.
+	if o.MaxReply <= wholeOverIPv6 && FragmentsFrom(t) != keyset.Never {
+		o.MaxReply = keyset.MaxReplyBytes
 	}
 	return o
+}
+
+// FragmentsFrom returns since when a site may send replies that do not fit a usual packet, or keyset.Never.
+func FragmentsFrom(t *keyset.Timeline) int64 {
+	for _, layout := range t.Layouts {
+		if slices.ContainsFunc(layout.Sites, func(s keyset.Site) bool { return s.MaxReply > wholeOverIPv6 }) {
+			return layout.From
+		}
+	}
+	return keyset.Never
 }
 
 func signersOf(set keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }

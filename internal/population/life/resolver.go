@@ -23,6 +23,9 @@ type Resolver struct {
 	Resized bool
 	// Changing is set if it, or a cache above it, has had other settings.
 	Changing bool
+	// OpenPath is set if nobody knows whether it, or a cache above it, gets fragments. It then counts as Changing, and
+	// has a behaviour for each case.
+	OpenPath bool
 	// Behaviours has one element, or one for each candidate of an opaque resolver. If it is Changing, each comes once
 	// for every course that the dates allow. The first has the latest setup.
 	Behaviours []Behaviour

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -24,6 +25,23 @@ func (c Case) Reshaped(seed uint64) Case {
 		}
 	}
 	c.Plan = string(must.Have(Reshape(p, -p.End/20, seed).YAML()))
+	return c
+}
+
+// Captured returns the case with another inventory: caches that only the root's traffic shows, and their clients.
+func (c Case) Captured(seed uint64) Case {
+	g, p := &generator{Rand: rand.New(rand.NewPCG(seed, 1452))}, must.Have(plan.Parse("plan.yaml", []byte(c.Plan)))
+	program := func() string { return pick(g, "", "unbound", "bind", "knot", "dnsmasq") }
+	const caches = 4
+	c.Inventory = "id,source,learned,observed_at,tcp,edns,updates,software,upstream\n"
+	for i := range caches {
+		c.Inventory += fmt.Sprintf("row%d,traffic,%s,0d,%s,%s,%s,%s,\n", i, strings.Join(p.Initial.Sign, " "),
+			pick(g, "true", "true", "false", ""), pick(g, "", "4096", "1232"), pick(g, "automatic", "manual"), program())
+	}
+	for i := range 2 * caches {
+		upstream := pick(g, fmt.Sprint("row", g.IntN(caches)), "row0 row1")
+		c.Inventory += fmt.Sprintf("row%d,,,,,,,%s,%s\n", caches+i, program(), upstream)
+	}
 	return c
 }
 

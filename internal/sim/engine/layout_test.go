@@ -1,17 +1,21 @@
 package engine_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -178,19 +182,79 @@ func TestAPlainCacheMayMeetABriefLimitOnReplies(t *testing.T) {
 	}
 }
 
-// It adds a candidate that loses fragments, and so changes every phase's key.
-func TestLargerRepliesLaterLeaveTheRecordsOfCapturedResolversAlone(t *testing.T) {
-	people := must.Have(population.Parse("traffic.csv", []byte(`id,source,learned,observed_at,tcp,edns,updates
-192.0.2.1,traffic,A,0d,true,4096,automatic
-192.0.2.2,traffic,A B,35d,,,`)))
-	const steps = ", {id: switch, at: 40d, sign: [B]}"
-	p := rollover("", steps, "")
+// withLargeReplies returns a plan in which, from a moment on, half of the root sends replies in fragments.
+func withLargeReplies(p *plan.Plan, from int64) *plan.Plan {
+	amended := must.Have(p.Validated())
+	amended.Sites = append(amended.Sites, plan.Site{Name: "large", From: &from, Share: input.Whole / 2, MaxReply: 4096})
+	return must.Have(amended.Validated())
+}
+
+// They add a candidate that loses fragments, and so change every phase's key. The next test has a root with limits.
+func TestLargerRepliesLaterLeaveCapturedCachesAndTheirClientsAlone(t *testing.T) {
+	testsize.Long(t)
+	for seed := *layoutFrom; seed < *layoutFrom+*layoutCases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := generators[seed%uint64(len(generators))](seed).Captured(seed)
+			p, pop := c.Load(t)
+			p = sweep.Unlimited(p)
+			before := outcomeOf(t, p, pop, seed)
+			last := int(seed) % len(before.phases)
+			from := min(max(before.job.Timeline().Phases[last].To, 1), p.End)
+			for phase, is := range before.under(t, withLargeReplies(p, from)).phases[:last+1] {
+				if was := before.phases[phase]; is.Digest != was.Digest {
+					t.Errorf("%s had %+v, and has %+v, in\n%s", was.Step, was.Counts, is.Counts, c)
+				}
+			}
+		})
+	}
+}
+
+// The bound on the load counts that candidate's queries in every phase, and then leaves no room for denials.
+func TestLargerRepliesLaterLeaveEarlierPhasesTheirRoom(t *testing.T) {
+	rows := "id,source,learned,observed_at,tcp,edns,updates,restarts\n"
+	for i := range 100 {
+		rows += fmt.Sprintf("row%d,traffic,A,0d,true,4096,automatic,{at: 5d}\n", i)
+	}
+	people, p := must.Have(population.Parse("traffic.csv", []byte(rows))), rollover("", ", {id: look, at: 40d}", "")
+	p.Sites[0].MaxReply = 512
+	p.Sites[0].TCPPerSecond = new(outcomeOf(t, p, people, 1).phases[1].Sites[0].TCP.Needed)
 	before := outcomeOf(t, p, people, 1)
-	p = rollover("", steps, "")
-	p.Sites[0].Changes = []plan.Change{{At: p.Steps[1].At, MaxReply: 4096}}
-	for phase, is := range outcomeOf(t, must.Have(p.Validated()), people, 1).phases[:2] {
-		if was := before.phases[phase]; is.Digest != was.Digest || is.Validates == 0 {
-			t.Errorf("%s was %+v, and is %+v", was.Step, was, is)
+	was, is := before.phases[1], before.under(t, withLargeReplies(p, p.Steps[1].At)).phases[1]
+	crowded := errors.New("resolvers that validated are in doubt for the load")
+	var wrong error
+	switch {
+	case was.Validates == 100 && is.UnknownCauses["load-not-played"] == 100:
+		wrong = crowded
+	case is.Digest != was.Digest:
+		wrong = fmt.Errorf("the phase had %+v, and has %+v", was.Counts, is.Counts)
+	}
+	known.Issue(t, wrong, crowded)
+}
+
+// The set of step two is over 1,500 bytes, and this program neither shrinks its buffer nor turns to TCP by itself.
+func TestClientsOfACapturedCacheAreInDoubtOnlyWhileItsFragmentsMatter(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2027-01-01
+end: 30d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256, bits: 4096}, B: {algorithm: RSASHA256, bits: 4096}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: one, at: 10d}, {id: two, at: 20d, publish: [B]}]
+sites: [{name: a, changes: [{at: 10d, max_reply: 4096}]}]`)))
+	for cache, want := range map[string]string{
+		`"source": "traffic"`:                     "vvu",
+		`"source": "traffic", "fragments": true`:  "vvv",
+		`"source": "traffic", "fragments": false`: "vvf",
+	} {
+		people := must.Have(population.Parse("rows.jsonl", []byte(`{"id": "client", "upstream": "192.0.2.1"}
+{"id": "192.0.2.1", "learned": ["A"], "observed_at": "0d", "tcp": true, "edns": 4096, "updates": "automatic", `+cache+"}")))
+		var got string
+		for _, phase := range outcomeOf(t, p, people, 1).phases {
+			got += map[int64]string{phase.Validates: "v", phase.Fails: "f", phase.Unknown: "u"}[2]
+		}
+		if got != want {
+			t.Errorf("with %s, the two are %q, want %q", cache, got, want)
 		}
 	}
 }

@@ -51,6 +51,9 @@ func (s Setting) remedies(
 		switch {
 		case r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase):
 			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
+		case r.Cause == verdict.Opaque && drawn.OpenPath && !drawn.Opaque:
+			remedies = appendNew(remedies, "Captures do not show whether it, or a cache above it, gets fragments. "+
+				"Ask the owner, and give fragments.")
 		case r.Cause == verdict.Opaque && drawn.Changing && !drawn.Opaque:
 			remedies = appendNew(remedies, "Its settings, or a cache's, changed on an unknown day. "+
 				"Ask the owner when, and give rows for that day and the day before, or observe its keys again.")
