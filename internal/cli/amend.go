@@ -1,25 +1,18 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 func (a *app) amendCommand() *cobra.Command {
@@ -98,13 +91,6 @@ type amendedFiles struct {
 
 func (f *amendedFiles) revises() bool { return len(f.updates)+len(f.retractions) > 0 }
 
-func sourcesOf(files []string) (sources []population.Source) {
-	for _, file := range files {
-		sources = append(sources, population.Source{Name: file})
-	}
-	return sources
-}
-
 func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait, dryRun bool) error {
 	p, document, err := readOptionalPlan(files.plan)
 	if err != nil {
@@ -168,227 +154,6 @@ func (a *app) saveAmendment(
 	return run, err
 }
 
-// saveRevision starts again if another write changes the run's inputs first, or if an equal one is refused
-// and takes this one with it. A refusal would be wrong then, since this may be the repeat of a command that was saved.
-func (a *app) saveRevision(
-	ctx context.Context, svc service.Service, request service.AmendRequest, p *plan.Plan, files amendedFiles,
-) (journal.Run, revision, error) {
-	base, err := svc.Run(ctx, request.Run)
-	for err == nil {
-		revised, reviseErr := a.revise(ctx, svc, base, files, request.NewModel)
-		if fault.KindOf(reviseErr) == fault.BadInput && len(files.added) > 0 {
-			request.Population, reviseErr = a.addedBefore(ctx, svc, base, files, reviseErr)
-		} else if revised.repeats {
-			revised.population = nil
-			request.Population, reviseErr = svc.Blob(ctx, base.Population)
-		}
-		if reviseErr != nil {
-			return journal.Run{}, revision{}, reviseErr
-		}
-		was := base
-		request.Inputs = &was.Inputs
-		saved, refusal := a.saveAmendment(ctx, svc, request, p, revised.population)
-		if refusal == nil || fault.KindOf(refusal) != fault.Refused {
-			return saved, revised, refusal
-		}
-		base, err = svc.Run(ctx, request.Run)
-		raced := base.Inputs != was.Inputs || fault.CodeOf(refusal) == journal.ErrWithdrawn.Code
-		if err == nil && (base.Created != was.Created || !raced) {
-			err = refusal
-		}
-	}
-	return journal.Run{}, revision{}, err
-}
-
-// addedBefore tells the repeat of an addition from one whose ids or names are taken. If one of the run's
-// changes of population added just these files, it returns the population as it stands, and otherwise the mistake.
-func (a *app) addedBefore(
-	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, mistake error,
-) (service.Document, error) {
-	history, err := svc.Journal(ctx, run.Name)
-	if err != nil {
-		return nil, err
-	}
-	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
-	changes := slices.CompactFunc(history.Entries, same)
-	for i := len(changes) - 1; i > 0; i-- {
-		earlier := run
-		earlier.Population = changes[i-1].Population
-		// Each takes as long to try as the addition itself, and most only bring evidence.
-		grew, byRows, err := populationGrew(ctx, svc, earlier.Population, changes[i].Population)
-		if err != nil {
-			return nil, err
-		}
-		if !grew {
-			continue
-		}
-		revised, err := a.revise(ctx, svc, earlier, files, false)
-		if fault.KindOf(err) == fault.BadInput {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		earlier.Population = changes[i].Population
-		if same, err := isSaved(ctx, svc, revised.population, earlier.Inputs); !same {
-			return nil, cmp.Or(err, mistake)
-		}
-		mayRetract := func(e journal.Entry) bool { return e.Reason != "" }
-		if byRows && slices.ContainsFunc(changes[i+1:], mayRetract) && !a.stillStand(ctx, svc, run, files.added) {
-			return nil, mistake
-		}
-		return svc.Blob(ctx, run.Population)
-	}
-	return nil, mistake
-}
-
-// isSaved reports whether a population is that of some inputs, which an earlier release may have stored otherwise.
-func isSaved(ctx context.Context, svc service.Service, p *population.Population, inputs journal.Inputs) (bool, error) {
-	saved, err := jobs.Manifest(ctx, svc, inputs.Population)
-	if err != nil || saved.IsLike(p.Manifest) {
-		return err == nil, err
-	}
-	inputs.Model = jobs.Model
-	job, err := records.LoadJob(ctx, svc, inputs)
-	if err != nil || !job.Roster().IsOutdated() {
-		return false, err
-	}
-	return job.Roster().HasFilesOf(ctx, p)
-}
-
-// stillStand reports whether some inventories would change no resolver as an update.
-func (a *app) stillStand(ctx context.Context, svc service.Service, run journal.Run, files []string) bool {
-	revised, err := a.revise(ctx, svc, run, amendedFiles{updates: files}, false)
-	alters := func(c population.Change) bool { return c.Added || len(c.Fields) > 0 }
-	return err == nil && !slices.ContainsFunc(revised.changes, alters)
-}
-
-// populationGrew also reports whether it gained rows, which are all that a retraction can take back.
-func populationGrew(ctx context.Context, svc service.Service, from, to string) (grew, byRows bool, err error) {
-	before, err := jobs.Manifest(ctx, svc, from)
-	if err != nil {
-		return false, false, err
-	}
-	after, err := jobs.Manifest(ctx, svc, to)
-	if err != nil {
-		return false, false, err
-	}
-	return after.Items() > before.Items(), listedIn(after.Groups) > listedIn(before.Groups), nil
-}
-
-func listedIn(groups []population.Group) (rows int) {
-	for _, g := range groups {
-		rows += g.Rows
-	}
-	return rows
-}
-
-// A revision is a run's population with more files, or with updates.
-type revision struct {
-	population *population.Population
-	changes    []population.Change
-	// repeats is set if the files only add mends that the population has already.
-	repeats bool
-}
-
-func (a *app) revise(
-	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, newModel bool,
-) (revision, error) {
-	inputs := run.Inputs
-	inputs.Model = jobs.Model // A population reads the same under every model.
-	job, err := records.LoadJob(ctx, svc, inputs)
-	if err != nil {
-		return revision{}, err
-	}
-	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
-		roster := job.Roster()
-		if newModel {
-			roster, err = service.CarriedOver(ctx, svc, run, roster)
-			if err != nil {
-				return r, err
-			}
-		}
-		if files.revises() {
-			r.population, r.changes, err = roster.Revise(ctx, population.Revision{
-				Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
-			})
-		} else {
-			r.population, err = roster.Extend(ctx, sourcesOf(files.added)...)
-			r.repeats = err == nil && roster.RepeatedBy(r.population.Manifest)
-		}
-		return r, err
-	})
-}
-
-// printUpdate prints who changed, and then the report.
-func (a *app) printUpdate(
-	ctx context.Context, svc service.Service, run journal.Run, changes []population.Change,
-) error {
-	result, err := service.ReportOf(ctx, svc, run)
-	if err != nil {
-		return err
-	}
-	document := struct {
-		report.Report
-		Changed []population.Change `json:"changed"`
-	}{result, changes}
-	if changes == nil {
-		document.Changed = []population.Change{}
-	}
-	return a.print(document, func(s *screen) {
-		drawChanges(s, changes)
-		s.line()
-		a.drawReport(run, reportView{screen: s, Report: result, whole: result})
-	})
-}
-
-// drawChanges lists newcomers apart, since a mistyped id must not hide among the others.
-func drawChanges(s *screen, changes []population.Change) {
-	var altered, added, left, outranked changeList
-	for _, c := range changes {
-		altered.add(len(c.Fields) > 0, c.ID, c.Fields...)
-		added.add(c.Added, c.ID, "added")
-		left.add(c.Left, c.ID, "left")
-		outranked.add(len(c.Outranked) > 0, c.ID, c.Outranked...)
-	}
-	if altered.count == 0 {
-		s.textf("The update changes 0 resolvers.")
-	}
-	altered.draw(s, "The update changes %s.")
-	added.draw(s, "It adds %s that the run did not know.")
-	left.draw(s, "It takes out %s of which no fact is left.")
-	outranked.draw(s, "For %s, a later or worse fact outranks it. If that fact is wrong, take it back with --retract.")
-}
-
-// A changeList counts some changes, and has a line for the first few.
-type changeList struct {
-	count int
-	lines []string
-}
-
-func (l *changeList) add(applies bool, id string, words ...string) {
-	const mostListed = 8
-	if !applies {
-		return
-	}
-	l.count++
-	if l.count <= mostListed {
-		l.lines = append(l.lines, id+": "+strings.Join(words, ", "))
-	}
-}
-
-func (l *changeList) draw(s *screen, heading string) {
-	if l.count > 0 {
-		s.textf(heading, display.Plural(l.count, "resolver"))
-	}
-	for _, line := range l.lines {
-		s.textf("  %s", line)
-	}
-	if more := l.count - len(l.lines); more > 0 {
-		s.line(faint("  and " + display.Count(more) + " more, which --json lists"))
-	}
-}
-
 // readOptionalPlan reads a plan and the document that carries it. Both are nil if no file is named.
 func readOptionalPlan(file string) (*plan.Plan, service.Document, error) {
 	if file == "" {
@@ -422,19 +187,4 @@ func (a *app) uploadFor(
 		return nil, err
 	}
 	return service.Upload(ctx, svc, resolvers)
-}
-
-// awaitIfAdvancing waits for the report after a write that has succeeded whether or not the report arrives.
-func (a *app) awaitIfAdvancing(
-	ctx context.Context, svc service.Service, run journal.Run, noWait bool,
-) (journal.Run, error) {
-	if noWait {
-		return run, nil
-	}
-	run, err := a.awaitSaved(ctx, svc, run, patience(ctx))
-	if errors.Is(err, service.ErrStalled) {
-		a.notef("But %v.", err)
-		return run, nil
-	}
-	return run, err
 }

@@ -150,3 +150,18 @@ func (a *app) completeRuns(n int) cobra.CompletionFunc {
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}
 }
+
+// awaitIfAdvancing waits for the report after a write that has succeeded whether or not the report arrives.
+func (a *app) awaitIfAdvancing(
+	ctx context.Context, svc service.Service, run journal.Run, noWait bool,
+) (journal.Run, error) {
+	if noWait {
+		return run, nil
+	}
+	run, err := a.awaitSaved(ctx, svc, run, patience(ctx))
+	if errors.Is(err, service.ErrStalled) {
+		a.notef("But %v.", err)
+		return run, nil
+	}
+	return run, err
+}
