@@ -135,7 +135,7 @@ func (r *Report) Decide() {
 	}
 }
 
-const restsOnPromises = "Any go here rests on promises: mends that nobody has seen carried out."
+const restsOnPromises = "Any go here rests on promises that nobody has seen kept."
 
 // Premises returns the sentences that say what a decision rests on.
 func (b Basis) Premises() []string {

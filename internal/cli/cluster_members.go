@@ -118,7 +118,7 @@ func unfollowed(err error) error {
 		return nil
 	}
 	return fault.Unavailablef("the folder could not follow the journal: %v", err).
-		WithFix("mend that, and repeat the command")
+		WithFix("fix that, and repeat the command")
 }
 
 func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {

@@ -44,7 +44,7 @@ func remediesAppear(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	scratch := scratchOn(cluster)
 	keep(t, scratch, run, remedy.Study, must.Have(remedy.Find(t.Context(), scratch, run, remedy.Query{})))
 	wanted := []string{
-		"Mend the resolvers of 1 owner by 2027-05-30", "<u>bank</u>", "margin of 5 users",
+		"Fix the resolvers of 1 owner by 2027-05-30", "<u>bank</u>", "margin of 5 users",
 		"switch and what follows 7 days later",
 	}
 	b.do(chromedp.WaitReady(chromedp.CSS(".option")))

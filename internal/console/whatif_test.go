@@ -165,7 +165,7 @@ func mistakeStandsAtItsField(t *testing.T, b tab, svc service.Service) {
 func remedyIsFoundAndTaken(t *testing.T, b tab, svc service.Service) {
 	b.openRun(svc, service.RehearseRequest{Seeds: []uint64{4, 5}}, "remedy")
 	b.click("#start")
-	b.await("main[data-run] #remedies", "Mend the resolvers of 1 owner")
+	b.await("main[data-run] #remedies", "Fix the resolvers of 1 owner")
 	b.do(chromedp.Navigate(serve(t, svc) + "remedy?run=first")) // Another console finds it in the run.
 	b.click(`[name=option]`)
 	b.await("#decision.good", "2 of 2 seeds")

@@ -29,7 +29,7 @@ var linkCaveats = []struct {
 	{"The lab restarts a resolver to give it the state that was observed.", func(l rig.Link) bool {
 		return l.HasLearned && l.Observed || len(l.SeenBefore) > 0
 	}},
-	{"Where a mend adds keys, the lab writes a new state from the image.", func(l rig.Link) bool {
+	{"Where a promise adds keys, the lab writes a new state from the image.", func(l rig.Link) bool {
 		return slices.ContainsFunc(l.Mends, func(m population.Mended) bool { return m.Keys != 0 })
 	}},
 	{"Only Unbound can be permissive.", func(l rig.Link) bool {

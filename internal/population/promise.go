@@ -51,7 +51,7 @@ func (r *reader) readPromise(v input.Value) {
 	}
 	r.Manifest.Promises = append(r.Manifest.Promises, m)
 	if len(r.Manifest.Promises) > MaxPromises {
-		v.Failf("there are over %d mends", MaxPromises).WithFix("list the owners that do the same in one")
+		v.Failf("there are over %d promises", MaxPromises).WithFix("list the owners that do the same in one")
 	}
 }
 
@@ -117,7 +117,7 @@ func (r *Roster) bindPromises(b *binder) error {
 	for i, m := range r.manifest.Promises {
 		bound, err := b.promise(m)
 		if err != nil {
-			return fault.BadInputf("mend %d: %w", i+1, err)
+			return fault.BadInputf("promise %d: %w", i+1, err)
 		}
 		for k, other := range r.manifest.Promises[:i+1] {
 			if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {

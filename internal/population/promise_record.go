@@ -101,7 +101,7 @@ func (r *Roster) CheckNewPromises(known *Manifest, present int64) error {
 	for i, m := range r.manifest.Promises {
 		if r.earliest(&r.promises[i]) < present && m.copiesIn(r.manifest.Promises[:i+1]) > m.copiesIn(known.Promises) {
 			date := input.FormatDate(time.Unix(r.start+present, 0).UTC())
-			return fault.BadInputf("mend %d would act before %s, which has passed", i+1, date).
+			return fault.BadInputf("promise %d would act before %s, which has passed", i+1, date).
 				WithFix("give it `from: %s` or later; enter what is already done as rows with `observed_at`", date)
 		}
 	}
@@ -142,7 +142,7 @@ func (r *Roster) withoutPromises(ctx context.Context, source Source) (*Roster, e
 	}
 	if len(file.Manifest.Promises) == 0 {
 		return nil, fault.BadInputf("the file has no promise to retract").At(source.Name, 0).
-			WithFix("give the file with the mends, or an inventory in CSV or JSON Lines")
+			WithFix("give the file with the promises, or an inventory in CSV or JSON Lines")
 	}
 	m := *r.manifest
 	m.Promises = slices.Clone(m.Promises)
@@ -153,7 +153,7 @@ func (r *Roster) withoutPromises(ctx context.Context, source Source) (*Roster, e
 		}
 		if len(unknown.Owners) > 0 {
 			owner := input.Quote(unknown.Owners[0])
-			return nil, fault.BadInputf("mend %d: the run has no such promise of %s", n+1, owner).
+			return nil, fault.BadInputf("promise %d: the run has no such promise of %s", n+1, owner).
 				At(source.Name, 0).WithFix("give it as it was entered, unless it has been retracted already")
 		}
 	}

@@ -201,7 +201,7 @@ func (w *wording) resolvers(run journal.Run, d population.Difference, users int6
 		strings.Join(d.Fields, ", "), display.Plural(d.Altered, "resolver"))
 	w.others.add(d.Observed > 0, "brought newer observations of %s", display.Plural(d.Observed, "resolver"))
 	w.others.add(d.Profiles, "changed the profiles")
-	w.others.add(d.Promises, "changed the mends that owners have promised")
+	w.others.add(d.Promises, "changed what owners have promised")
 }
 
 func (p *phrases) limits(before, after *plan.Limits) {

@@ -50,7 +50,7 @@ func (c *OwnerCause) ForOwner() string {
 	case verdict.Overload:
 		return "Spread out its restarts, and let it reach more than one site."
 	case verdict.SignatureExpired, verdict.StaleZSK, verdict.BadSignatures:
-		return "Nothing: this is for us to mend."
+		return "Nothing: this is for us to fix."
 	default:
 		return c.Remedy
 	}

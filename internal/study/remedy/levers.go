@@ -22,7 +22,7 @@ type lever struct {
 
 var (
 	levers = []lever{
-		{Owners, "mending owners", (*search).fewestOwners},
+		{Owners, "choosing owners", (*search).fewestOwners},
 		{Later, "trying later dates", (*search).earliestDelay},
 		{Capacity, "adding capacity", (*search).leastCapacity},
 		{Response, "avoiding large responses", (*search).smallerResponse},

@@ -149,7 +149,7 @@ func (o *Option) summarise() string {
 		parts = append(parts, fmt.Sprintf("spread the restarts of %s over %s",
 			display.Plural(len(o.Owners), "owner"), display.Duration(o.SpreadSeconds)))
 	} else if len(o.Asks) > 0 {
-		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s",
+		parts = append(parts, fmt.Sprintf("fix the resolvers of %s by %s",
 			display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
 	}
 	if c := o.Checkpoint; c != nil {

@@ -47,7 +47,7 @@ func TestNothingIsAskedBeforeSavedSignals(t *testing.T) {
 		run = must.Have(svc.SaveSignals(t.Context(),
 			service.SignalsRequest{Run: "real", Inputs: run.Inputs, Signals: found}))
 	}
-	const want = "owners: Mend the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
+	const want = "owners: Fix the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
 	if got := summaries(findFor(t, svc, run, p)); got != want {
 		t.Errorf("got %s", got)
 	}

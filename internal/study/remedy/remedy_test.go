@@ -47,26 +47,26 @@ func TestOptions(t *testing.T) {
 		{"a cache's owner answers for its clients", limited, `groups:
   - {name: cache, count: 1, owner: isp, users: 0, updates: manual, forwarding: strict}
   - {name: client, count: 9, owner: {zipf: {among: 9, exponent: 0}}, upstream: cache}`,
-			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "isp"},
+			"owners: Fix the resolvers of 1 owner by 2027-05-30.", "isp"},
 		{"a group stands in for an owner", limited, "groups: [{name: stuck, count: 3, updates: manual}]",
-			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "stuck"},
+			"owners: Fix the resolvers of 1 owner by 2027-05-30.", "stuck"},
 		{"a key in the image settles a maker's candidates", limited,
 			"groups: [{name: box, count: 3, owner: maker, updates: opaque, candidates: [{updates: automatic}, " +
 				"{updates: manual}]}]",
-			"owners: Mend the resolvers of 1 owner by 2027-05-30.", "maker"},
+			"owners: Fix the resolvers of 1 owner by 2027-05-30.", "maker"},
 		{"only time mends a timing rule", strings.Replace(limited, "at: 60d", "at: 40d", 1),
 			"groups: [{name: ready, count: 3, anchors: [K1, K2]}]",
 			"later: Take switch and what follows 2 days later.", ""},
 		{"a timing rule and a stale key", strings.Replace(limited, "at: 60d", "at: 40d", 1),
 			"groups: [{name: stuck, count: 3, updates: manual}]",
-			"mixture: Mend the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.",
+			"mixture: Fix the resolvers of 1 owner by 2027-05-12, and take switch and what follows 2 days later.",
 			"stuck"},
 		{"a plan that ends too soon", strings.Replace(limited, "end: 120d", "end: 81d", 1),
 			"groups: [{name: sound, count: 3}]",
 			"mixture: Let the plan run until 2027-06-22.", ""},
 		// Each of the 60 has three tries, so it takes about 20 a second.
 		{"no one lever is enough", brief + starved, strings.Replace(stormAndStale, "30d", "59d", 1),
-			"mixture: Mend the resolvers of 1 owner by 2027-05-30, " +
+			"mixture: Fix the resolvers of 1 owner by 2027-05-30, " +
 				"and add (1[89]|2[0-4]) a second to the capacity of 1 site.", "bank"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -216,9 +216,9 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 		want  string
 	}{
 		{"", []string{"publish"},
-			"owners: Mend the resolvers of 1 owner by 2027-05-30.\nlater: Take switch and what follows 1 day later."},
+			"owners: Fix the resolvers of 1 owner by 2027-05-30.\nlater: Take switch and what follows 1 day later."},
 		{starved, []string{"publish"}, "mixture"},
-		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-05-31."},
+		{"", []string{"publish", "switch"}, "owners: Fix the resolvers of 1 owner by 2027-05-31."},
 		{"", []string{"publish", "switch", "revoke"}, ""},
 	} {
 		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(brief+c.sites)
@@ -252,7 +252,7 @@ func TestARemedyBeginsAtTheLatestObservation(t *testing.T) {
 		must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
 		run = svc.Compute(t, "real")
 	}
-	const want = "owners: Mend the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
+	const want = "owners: Fix the resolvers of 1 owner by 2027-06-11, and take a checkpoint, recovered, on 2027-06-12."
 	if got := summaries(findFor(t, svc, run, p)); got != want {
 		t.Errorf("got %s", got)
 	}
@@ -272,7 +272,7 @@ func TestAPastNoGoLeavesTheRestToRemedy(t *testing.T) {
 	}
 	result := findFor(t, svc, run, p)
 	got := summaries(result)
-	if got != "owners: Mend the resolvers of 1 owner by 2027-06-29." || result.Past != "switch" {
+	if got != "owners: Fix the resolvers of 1 owner by 2027-06-29." || result.Past != "switch" {
 		t.Errorf("past %q, and %s", result.Past, got)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 var leverNames = map[Lever]string{
-	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response",
+	Owners: "fixes by owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response",
 	Spread:  "spread restarts",
 	Mixture: "a mixture",
 	Wait:    "a checkpoint",
@@ -73,7 +73,7 @@ func (o *Option) Outcome() string {
 	if len(o.Asks) > 0 {
 		text += " That rests on promises, each kept on the last day allowed."
 	} else if o.Promised {
-		text += " That rests on promises: the mends that the population already has."
+		text += " That rests on the promises that the population already has."
 	}
 	if o.Rough {
 		text += " The search stopped at its limit of rehearsals, so a little less may do."
