@@ -84,6 +84,19 @@ func TestASweepTakesAnInventoryThatWasUploaded(t *testing.T) {
 	}
 }
 
+func TestASweepVariesGroupsBesideAnInventory(t *testing.T) {
+	cluster, mux := mounted()
+	cluster.Follow(t)
+	inventory := service.File{Name: "i.csv", Data: []byte("id,users\nisp,340\n")} // It makes room for 100.
+	response := postSweep(t, mux,
+		fields{"population": []any{servicetest.Population, inventory}, "vary": []string{"groups.stuck.count=100,101"}})
+	var got sweep.Table
+	if err := json.Unmarshal(response.Body.Bytes(), &got); err != nil || len(got.Outcomes) != 2 ||
+		got.Outcomes[0].SeedsGo != 1 || got.Outcomes[1].SeedsGo != 0 {
+		t.Errorf("%v, in %s", err, response.Body)
+	}
+}
+
 func TestABadSweepIsRefusedWithItsCauseAndSavesNothing(t *testing.T) {
 	cluster, mux := mounted()
 	local := filepath.Join(t.TempDir(), "local.yaml")
@@ -104,6 +117,7 @@ func TestABadSweepIsRefusedWithItsCauseAndSavesNothing(t *testing.T) {
 		"at least one draw":             {"vary": []string{"groups.stuck.count=1..9"}, "draws": 0},
 		"at most 1000 rehearsals":       {"vary": []string{"groups.stuck.count=1..9"}, "draws": 1001},
 		"all its phases":                {"vary": []string{"groups.stuck.count=1..9"}, "draws": 5, "phase": "switch"},
+		"over 64 files":                 {"population": make([]string, 65)},
 		"given twice":                   {"seeds": []int{1, 1, 3}},
 		`unknown step \"swap\"`:         {"phase": "swap"},
 		`\"draw\"`:                      {"draw": 5},

@@ -48,8 +48,8 @@ func Parse(name string, data []byte) (*Population, error) {
 }
 
 // ParseWithin is Combine for work that a memory guard may interrupt.
-func ParseWithin(ctx context.Context, source Source) (*Population, error) {
-	return newReader(source).within(ctx).combine()
+func ParseWithin(ctx context.Context, sources ...Source) (*Population, error) {
+	return newReader(sources...).within(ctx).combine()
 }
 
 // Combine is Read for files that may be in memory.

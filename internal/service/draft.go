@@ -44,9 +44,6 @@ func (l *Local) readDraft(ctx context.Context, planDocument, populationDocument 
 	})
 }
 
-// PopulationFile names a population that is sent as a string.
-const PopulationFile = "population.yaml"
-
 // ReadDocuments is for a caller that guards its own memory. What a request leaves out is nil.
 func ReadDocuments(
 	ctx context.Context, planDocument, populationDocument Document,
@@ -72,7 +69,7 @@ func parseDraft(ctx context.Context, planDocument, populationDocument Document) 
 	if !present(populationDocument) {
 		return d, nil
 	}
-	file, isFile := AsFile(populationDocument, PopulationFile)
+	file, isFile := AsFile(populationDocument, "population.yaml")
 	if !isFile {
 		if err := memory.Room(ctx, input.DecodedBytes(file.Data)); err != nil {
 			return d, err

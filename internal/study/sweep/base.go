@@ -63,31 +63,57 @@ func ReadBase(planFile string, populationFiles []string) (*Base, error) {
 	return b, inlineKeys(b.plan, p)
 }
 
-// ParseBase is ReadBase for the documents of a request. Neither it nor a variant opens any file.
-// It makes variants only within the memory of the work that ctx belongs to.
+// ParseBase is ReadBase for the documents of a request, whose population may be a list of files. Neither it nor a
+// variant opens any file. It makes variants only within the memory of the work that ctx belongs to.
 func ParseBase(ctx context.Context, planDocument, populationDocument service.Document) (*Base, error) {
+	const mostFiles = 64
+	sources := filesIn(populationDocument)
+	if len(sources) > mostFiles {
+		return nil, fault.BadInputf("the population has over %d files", mostFiles).WithFix("join some of them")
+	}
+	if sources != nil {
+		populationDocument = nil
+	}
 	p, resolvers, err := service.ReadDocuments(ctx, planDocument, populationDocument)
-	if err != nil {
-		return nil, err
+	switch {
+	case err != nil:
+	case p == nil || resolvers == nil && sources == nil:
+		err = fault.BadInputf("a sweep needs a plan and a population")
+	case sources != nil:
+		resolvers, err = population.ParseWithin(ctx, sources...)
 	}
-	if p == nil || resolvers == nil {
-		return nil, fault.BadInputf("a sweep needs a plan and a population")
-	}
-	planFile, _ := service.AsFile(planDocument, "")
-	b, err := newBase(p, planFile.Data, resolvers)
-	if err != nil {
-		return nil, err
-	}
-	bytes := input.LoadedBytes(planFile.Data)
-	b.room = func() error { return memory.Room(ctx, bytes) }
-	if file, isFile := service.AsFile(populationDocument, service.PopulationFile); isFile {
-		b.sources = []population.Source{population.Source(file)}
-		if isYAML(file.Name) {
-			bytes += 2 * input.LoadedBytes(file.Data)
-		}
+	if err == nil && sources != nil {
 		err = resolvers.Check(p)
 	}
+	if err != nil {
+		return nil, err
+	}
+	planFile, _ := service.AsFile(planDocument, "")
+	bytes := input.LoadedBytes(planFile.Data)
+	for _, source := range sources {
+		if isYAML(source.Name) {
+			bytes += 2 * input.LoadedBytes(source.Data)
+		}
+	}
+	b, err := newBase(p, planFile.Data, resolvers)
+	b.sources, b.room = sources, func() error { return memory.Room(ctx, bytes) }
 	return b, err
+}
+
+// filesIn returns nil unless a document is one file, or a list of them.
+func filesIn(document service.Document) (sources []population.Source) {
+	var list []service.Document
+	if json.Unmarshal(document, &list) != nil {
+		list = []service.Document{document}
+	}
+	for _, item := range list {
+		file, isFile := service.AsFile(item, "population.yaml")
+		if !isFile {
+			return nil
+		}
+		sources = append(sources, population.Source(file))
+	}
+	return sources
 }
 
 // SweepName names the sweep to which every variant of these files belongs.
