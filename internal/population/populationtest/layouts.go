@@ -36,7 +36,8 @@ func (c Case) Captured(seed uint64) Case {
 	c.Inventory = "id,source,learned,observed_at,tcp,edns,updates,software,upstream\n"
 	for i := range caches {
 		c.Inventory += fmt.Sprintf("row%d,traffic,%s,0d,%s,%s,%s,%s,\n", i, strings.Join(p.Initial.Sign, " "),
-			pick(g, "true", "true", "false", ""), pick(g, "", "4096", "1232"), pick(g, "automatic", "manual"), program())
+			pick(g, "true", "true", "false", ""), pick(g, "", "4096", "1232"),
+			pick(g, "automatic", "manual"), program())
 	}
 	for i := range 2 * caches {
 		upstream := pick(g, fmt.Sprint("row", g.IntN(caches)), "row0 row1")

@@ -73,7 +73,7 @@ func (o *Option) Outcome() string {
 	if len(o.Asks) > 0 {
 		text += " That rests on promises, each kept on the last day allowed."
 	} else if o.Promised {
-		text += " That rests on the promises that the population already has."
+		text += " That rests on promises that the population already has."
 	}
 	if o.Rough {
 		text += " The search stopped at its limit of rehearsals, so a little less may do."
