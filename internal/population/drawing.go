@@ -66,7 +66,8 @@ func (d *drawing) begin(r *Resolver) {
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
 	r.Resized, r.Changing = d.resized(), d.field(value.SettingsBefore).count > 0
 	if r.Opaque && d.hasOpenPath() {
-		r.Opaque, r.Changing, r.OpenPath = false, true, true
+		r.Opaque = false
+		r.Changing, r.OpenPath = true, true
 	}
 }
 
