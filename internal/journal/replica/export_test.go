@@ -1,6 +1,9 @@
 package replica
 
-import "context"
+import (
+	"context"
+	"reflect"
+)
 
 // KeepCheckpoint puts the next checkpoint off, as a backup does.
 func (c *Core) KeepCheckpoint(ctx context.Context) { _, _ = c.moment(ctx) }
@@ -23,4 +26,9 @@ func Lanes(m Message) []string {
 		return []string{"control", "bulk"}
 	}
 	return []string{"control"}
+}
+
+// LogReads is Raft's own count of the times that entries were read from the log.
+func (c *Core) LogReads() int64 {
+	return reflect.ValueOf(c.store.MemoryStorage).Elem().FieldByName("callStats").FieldByName("entries").Int()
 }
