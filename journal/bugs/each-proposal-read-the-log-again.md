@@ -6,4 +6,4 @@
 
 **Fix.** It reads them at most once in a turn.
 
-**Test.** None asserts the time. `TestWholeReplicasAgree` has backlogs of over a thousand entries, and two planted bugs cover the rule.
+**Test.** `TestANewLeaderIsSentWhatItLacks` counts the readings: 20 in a turn before, and one now. It also fails if a logged proposal is sent again, or if another replica's serial is taken for its own. Somebody else traced the change through a checkpoint's installation, a log that is being replaced and attempts in three terms, and found nothing: the log does not change within a turn.

@@ -55,6 +55,9 @@ func (c *Core) backOff() {
 func (c *Core) relax() {
 	c.timer.set(c.cfg.Random, electionTicks)
 	c.timer.grace = 0
+	for _, p := range c.met {
+		p.metIn = 0 // It was a false alarm.
+	}
 	c.timer.due += c.tripTicks()
 	if c.saving.took > 0 {
 		c.timer.due += min(max(c.saving.took-c.quorumWriteTicks(), 0), electionTicks)
@@ -129,7 +132,7 @@ func (c *Core) meetRival(rival *peer, m *raftpb.Message) {
 	}
 }
 
-// yield lets a rival stand first. It may be deaf, so it gets one such chance in a term.
+// yield lets a rival stand first. It may be deaf, so it gets one such chance in a term, unless a leader is heard again.
 func (c *Core) yield(rival *peer) {
 	next, wait := c.raft.BasicStatus().GetTerm()+1, c.exchangeTicks()
 	if wait > 0 && rival.metIn < next {

@@ -100,3 +100,32 @@ func TestASlowDisksPreVoteCostsNoElection(t *testing.T) {
 		}
 	}
 }
+
+// Each quick follower in turn misses A's heartbeats and asks for pre-votes, but A goes on leading. When it is really
+// lost, they must again let one of them stand first.
+func TestAFalseAlarmCostsNoLaterElection(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newTimedScript(t, "ABCDE")
+		s.run("ABCDE")
+		*s.random = *rand.New(rand.NewPCG(seed, 0))
+		s.way, s.takes["B"] = 2, 40
+		s.write("C")
+		term := s.actors["A"].Status().Term
+		for _, deaf := range []string{"C", "D", "E", ""} {
+			s.ways = func(m replica.Message) []int {
+				if m.From == "A" && m.To == deaf {
+					return nil
+				}
+				return []int{s.way}
+			}
+			for range 30 {
+				s.tick()
+			}
+		}
+		s.down["A"] = true
+		s.write("C")
+		if s.actors["C"].Status().Term != term+1 {
+			t.Errorf("with seed %d, term %d has become %+v", seed, term, s.actors["C"].Status())
+		}
+	}
+}
