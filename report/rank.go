@@ -21,7 +21,8 @@ func (p Phase) CausesByUsers() []string {
 }
 
 // Worst returns the phase that leaves the most additional resolvers failing at its end or, if all recover,
-// in which the most start failing. Of the phases with failures, it is one with the worst decision.
+// in which the most start failing. Nobody counts as recovering in a phase that was not played to its end.
+// Of the phases with failures, it is one with the worst decision, and if possible one in which users fail.
 func (r Report) Worst() (worst Phase, ok bool) {
 	var before, mostAdded int64
 	decision := Go
@@ -31,14 +32,19 @@ func (r Report) Worst() (worst Phase, ok bool) {
 		}
 	}
 	for _, phase := range r.Phases {
-		added := max(phase.FailingAtEnd-before, 0)
-		worse := cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0
+		left := phase.FailingAtEnd
+		if !phase.PlayedUntil.IsZero() {
+			left = phase.Fails
+		}
+		added := max(left-before, 0)
+		worse := cmp.Or(cmp.Compare(min(phase.UsersFailing, 1), min(worst.UsersFailing, 1)),
+			cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0
 		if phase.Fails > 0 && phase.Decision == decision && (!ok || worse) {
 			worst = phase
 			mostAdded = added
 			ok = true
 		}
-		before = phase.FailingAtEnd
+		before = left
 	}
 	return worst, ok
 }

@@ -78,7 +78,11 @@ func (v reportView) headline() {
 		if worst.Decision != v.worstDecision() {
 			lead = "The known failures are worst in"
 		}
-		v.textf("%s %s, with %s newly failing.", lead, worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
+		count, how := worst.NewlyFailing, "newly"
+		if count == 0 {
+			count, how = worst.Fails, "still"
+		}
+		v.textf("%s %s, with %s %s failing.", lead, worst.Step, display.Plural(count, "resolver"), how)
 		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.",
 			display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])

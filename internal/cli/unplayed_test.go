@@ -102,6 +102,7 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 		s.demand(where, text, display.Time(until), "!covers the whole plan", "!and then recovering",
 			"!no longer failing", "!it validates at the end", "!fails, recovers", "!hold-down is over")
 	}
+	s.demand("the headline", pages["report cut"], "The worst step is publish", "--phase publish")
 	s.demand("the signals", pages[observe+signals], "Left out 1 day", "Contradicting their own forecast: 0")
 	s.demand("late signals", pages[observe+late], "was played only until", "--play-all")
 	s.demand("signals to save", pages[observe+signals+" --save"], "was played only until", "!is saved")

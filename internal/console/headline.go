@@ -1,9 +1,7 @@
 package console
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -88,10 +86,8 @@ func (v *view) withoutLimits() *headline {
 		ID: "decision", Class: "quiet", Title: "No limits set",
 		Reason: "No resolver is known to fail.", Remedy: "For a go or no-go, give the plan limits.",
 	}
-	worst := slices.MaxFunc(v.Steps, func(a, b step) int {
-		return cmp.Or(cmp.Compare(a.UsersFailing, b.UsersFailing), cmp.Compare(a.Fails, b.Fails))
-	})
-	if worst.Fails > 0 {
+	worst, failing := worstOf(v.Steps)
+	if failing {
 		h.Class = "warn"
 		h.Reason = fmt.Sprintf("In %s, only resolvers without users fail. The main cause is %s.",
 			worst.Name(), report.Ranked(worst.Causes)[0])

@@ -82,17 +82,14 @@ func writeRecord(
 }
 
 func (v *view) closeUp() (*view, error) {
-	var whole report.Report
-	for _, s := range v.Computed() {
-		whole.Phases = append(whole.Phases, s.Phase)
-	}
-	if len(whole.Phases) == 0 {
+	computed := v.Computed()
+	if len(computed) == 0 {
 		return nil, nil
 	}
 	if deciding := v.ruling(); deciding.Margin != nil && deciding.Decision != report.Go {
 		return v.focused(deciding.Step)
 	}
-	if worst, ok := whole.Worst(); ok {
+	if worst, ok := worstOf(computed); ok {
 		return v.focused(worst.Step)
 	}
 	return nil, nil

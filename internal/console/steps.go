@@ -218,3 +218,16 @@ func (v *view) BrokenRules() []brokenRule {
 	}
 	return rules
 }
+
+// worstOf returns the step that the command line calls the worst.
+func worstOf(steps []step) (worst step, ok bool) {
+	var whole report.Report
+	for _, s := range steps {
+		whole.Phases = append(whole.Phases, s.Phase)
+	}
+	phase, ok := whole.Worst()
+	if !ok {
+		return step{}, false
+	}
+	return steps[slices.IndexFunc(steps, func(s step) bool { return s.Step == phase.Step })], true
+}
