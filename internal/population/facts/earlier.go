@@ -240,7 +240,7 @@ func (f *Fact) isDefinite() bool {
 // After a definite value that is a change, so a later one does not clear its time.
 func (f *Fact) showsUnknown() bool {
 	ways, _ := waysIn(f.With)
-	return len(ways) == 0 && (f.Source == Operator || f.Source == Files)
+	return len(ways) == 0 && f.Source != Signal
 }
 
 // commonDefaults has the defaults that a row can spell out, and that are the same for all software.
@@ -307,7 +307,7 @@ func cachesIn(stored string) []string {
 // dispute reports whether two values of one date differ.
 func (d *derivation) dispute(e, other event) bool {
 	return other.at == e.at && other.Field == e.Field && d.differ(e.Fact, other.Fact) &&
-		!e.isIgnorant() && !other.isIgnorant()
+		!e.lacksOnlyState() && !other.lacksOnlyState()
 }
 
 // modeAt returns what a signal of some date means, by how the resolver may have updated then.

@@ -2,6 +2,7 @@ package facts
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -81,8 +82,10 @@ func standingOf(a, b *Fact) *Fact {
 
 func weight(f *Fact) int64 {
 	switch in := value.CursorAt(f.Value); {
-	case f.isIgnorant():
+	case f.lacksOnlyState():
 		return -1
+	case f.Field == value.Updates && f.Value == opaque && f.With == "": // It may be anything.
+		return math.MaxInt64
 	case f.Field == value.Assumed:
 		return int64(listedIn(f.Value))
 	case value.Op(in.Byte()) == value.OpNumber:
@@ -91,9 +94,17 @@ func weight(f *Fact) int64 {
 	return 0
 }
 
-// isIgnorant reports whether a fact is opaque for want of a file, rather than for what one showed.
-func (f *Fact) isIgnorant() bool {
-	return f.Field == value.Updates && f.Value == opaque && (f.With == "" || f.Source == Configuration)
+// lacksOnlyState reports whether a copy is opaque only because no state came with it. That is the one doubt which a row
+// of the same date can answer. Any other may be about something that this row does not have.
+func (f *Fact) lacksOnlyState() bool {
+	if f.Field != value.Updates || f.Source != Configuration {
+		return false
+	}
+	ways, _ := waysIn(f.With)
+	return len(ways) > 0 && !slices.ContainsFunc(ways, func(way value.Row) bool {
+		way[value.ObservedAt] = ""
+		return !saysOnlyUpdates(&way)
+	})
 }
 
 // contradicts reports whether a fact differs from the one that stands, although nothing shows that it is earlier:
@@ -107,7 +118,7 @@ func (f *Fact) contradicts(standing *Fact) bool {
 	case standing.isUndated():
 		return f.Dates.Last() > standing.Dates.Last() && byRank(f, standing) < 0
 	}
-	return byRank(f, standing) == 0 && (!f.isIgnorant() || standing.isIgnorant())
+	return byRank(f, standing) == 0 && (!f.lacksOnlyState() || standing.lacksOnlyState())
 }
 
 // rivals returns the facts about the resolver's behaviour that may be true instead of those that stand.
@@ -165,7 +176,8 @@ func (d *derivation) assumptions(holdsNewKey bool) {
 	switch answer, unknown := d.latest[value.Updates], d.unknown[value.Updates]; {
 	case answer == nil:
 	case unknown.Source == Configuration && d.stateOutlasts(unknown) && !d.isReplaced(answer, unknown):
-		if answer.isIgnorant() && answer.Source != Operator { // The files that go with the state are now understood.
+		wasUnread := answer.Value == opaque && (answer.With == "" || answer.Source == Configuration)
+		if wasUnread && answer.Source != Operator { // The files that go with the state are now understood.
 			understood := *unknown
 			understood.Value, d.latest[value.Updates] = automatic, &understood
 			d.row[value.Updates], d.row[value.Candidates] = automatic, ""
