@@ -66,8 +66,27 @@ So eight answers were right and stood in the manual, one was partly wrong, and o
 - A checkpoint, which it recommends for ending a doubt, is not routine.
 - The guide to a stolen key said that exposure counts only once you add `users_exposed`. It counts by default.
 - An amendment may add a site. The plan's page said so, but the journal's list of what may differ did not.
-- Of two imports with one date, an opaque one gives way to one that was understood. So a host that an update of 2c2f673d brought goes on validating if it is imported again under its old date, although the new import doubts it. A later date, or a retraction of the old rows, makes it `unknown`.
+- Of two imports with one date, an opaque one gives way to one that was understood. So a host that an update of 2c2f673d brought goes on validating if it is imported again under its old date, although the new import doubts it. That was [a bug](bugs/copy-of-one-date-cleared-a-doubt.md).
 
 **What moved.** The rules for crews, faults, sweeps and the review of saved logs went to `internal/cluster/README.md`, and each program's habits as a cache or forwarder to the resolver's notes. The needless refusals got a page, which says what an operator sees and what to do.
 
 **The count did not fall.** The moves took out about 1,200 words, and the new page, the answers and their examples put about as many back. Little was said twice: most repeats are one sentence and a link. What remains is mostly fields, formats and rules that decide a verdict.
+
+## Ten more questions
+
+Another model, also new to the project, answered ten others from the README and `docs/` of 7d1eaeb1, and wrote the answers down before it read anything else. It too read thirteen pages straight through, besides the README. It then tried each answer on the program of 21e56846.
+
+| Question | Its answer from the manual | On the program |
+|---|---|---|
+| 1. Does an approval outlast one more scan? | No. Easy to find. | Right. A scan that repeats an earlier one leaves it, even with a new note. |
+| 2. Corrected users turn a `no-go` into a `go`. | It is a turn, and needs a reason. Easy, but the glossary said that a routine amendment needs none. | Right |
+| 3. A limit is tightened and put back. | A reason is needed. It had to assume that "looser" is against the last value, and not the first. | Right, even where both limits give a `go` |
+| 4. A `go` rests on a promise. | The report says so, and the step needs a reason. Easy. | Right |
+| 5. Two scans come in the wrong order, and one is taken back. | The order changes nothing. `--retract` is not routine, which was on another page. | Right, with equal digests. The retraction itself also needs a `--reason`, which its answer left out. |
+| 6. A resolver signals only the old key. Save the log, or import it? | Saved, it is a lag if its users exceed the margin. Imported, it is `unknown`, and it guessed `fails` for a signal after the switch. **Hard:** four pages, and none had both uses. | Right, with signals of four dates. The guide's advice to give `updates` does not clear such a resolver. |
+| 7. Two of three candidates validate. | `unknown`, with all its users. Easy. | Right: `undecided` with 5,000 users, and a `go` with less margin with 500 |
+| 8. Was the load of all 2 million counted? | No, and a `go` can rest on the sample. That was **an inference**, against "no verdict rests on an estimate" and a like sentence in the reference. | Right. But **the manual was wrong** that `--play-all` makes the load shown exact. With and without it, `needed` was 8,367 and `peak` 2,672, where a play with drops counted 3,037 in that second. |
+| 9. No limits, and months of overload | `undecided`, played up to a budget whose size it did not find. | Right. The command exits 0, although the reference has 3 for a phase that is no `go`. |
+| 10. One of a forwarder's two caches fails in a storm. | Unbound and BIND validate. A dnsmasq fails, though it was not sure that it is not `unknown`. The README's "gets the worst of them" suggested that all fail. | Right, in either order of `upstream`. Knot and PowerDNS validate. systemd-resolved fails too, which only a row of the profiles implied. |
+
+So no answer was wrong. Five rested on a plain sentence, and those to 3, 6, 8 and 10 in part on a guess, while that to 5 was incomplete. The pages now say each of these where it looked first, and the page on evidence has a table of the two uses of signals.
