@@ -18,6 +18,8 @@ const (
 	// Each further troupe loosens the bounds, and adds to what the conductor must take in. So a play gets at most
 	// mostThreads, or as many as give each mostPerThread shards. See journal/scheduler-on-machines.md.
 	mostThreads, mostPerThread = 64, 16
+	// conductorsThreads is about how many a conductor can keep busy.
+	conductorsThreads = 8
 	// bytesPerShard is what a play needs to be quick.
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
@@ -99,9 +101,7 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		}
 	}
 	if !begun && len(candidates) > 0 {
-		first := max(slices.IndexFunc(candidates, func(w candidate) bool {
-			return !slices.Contains(p.deposed, w.Instance)
-		}), 0)
+		first := bestConductor(candidates, p.deposed)
 		candidates[0], candidates[first] = candidates[first], candidates[0]
 		p.conductor = candidates[0].Instance
 		sortCandidates(candidates[1:], candidates[0].Coordinator)
@@ -182,14 +182,28 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	return all
 }
 
+// worth is that of each of its threads.
+func (w *candidate) worth() float64 { return w.rank / float64(1+w.plays+2*w.booked) }
+
+// bestConductor goes by a worker's threads too, since the whole crew waits while it adds up their load.
+func bestConductor(all []candidate, deposed []string) (best int) {
+	most := 0.0
+	for i, w := range all {
+		worth := w.worth() * float64(min(w.Threads, conductorsThreads))
+		if worth > most && !slices.Contains(deposed, w.Instance) {
+			best, most = i, worth
+		}
+	}
+	return best
+}
+
 // sortCandidates prefers the workers of the conductor's coordinator, since any other costs every exchange a hop.
 func sortCandidates(all []candidate, near string) {
 	worth := func(w *candidate) float64 {
-		worth := w.rank / float64(1+w.plays+2*w.booked)
 		if w.Coordinator == near {
-			return 1.4 * worth
+			return 1.4 * w.worth()
 		}
-		return worth
+		return w.worth()
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(worth(&b), worth(&a)), cmp.Compare(b.Memory, a.Memory), cmp.Compare(a.lot, b.lot))
