@@ -25,7 +25,7 @@ func (s span) length() time.Duration { return s.to.Sub(s.from) }
 
 // holds allows for clocks that differ a little.
 func (s span) holds(t time.Time) bool {
-	const slack = 20 * time.Millisecond
+	const slack = 60 * time.Millisecond
 	return t.After(s.from.Add(-slack)) && t.Before(s.to.Add(slack))
 }
 
@@ -79,7 +79,7 @@ func (m *machine) read(folder string) error {
 	for line := range bytes.Lines(samples) {
 		var millis int64
 		var u use
-		_, err := fmt.Sscan(string(line), &millis, &u[computing], &u[sending], &u[disk], &u[stolen], &u[idle])
+		_, err := fmt.Sscan(string(line), &millis, &u[computing], &u[kernel], &u[disk], &u[stolen], &u[idle])
 		if err == nil {
 			from := at
 			at = at.Add(time.Duration(millis) * time.Millisecond)

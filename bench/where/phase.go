@@ -23,14 +23,16 @@ type phase struct {
 }
 
 func (all machines) rehearsal(run string) (phases []phase) {
-	for _, e := range all.entries(func(e entry) bool { return e.Run == run }) {
-		switch e.Msg {
-		case "finished a round":
-			phases = append(phases, all.round(e.Task, e.span(), func(piece entry) bool {
-				return piece.Msg == "computed a range" && piece.Task == e.Task
-			}))
-		case "finished a play":
-			phases = append(phases, all.play(e))
+	for _, m := range all {
+		for _, e := range m.log {
+			switch {
+			case e.Run == run && e.Msg == "finished a round":
+				phases = append(phases, all.round(e.Task, e.span(), func(piece entry) bool {
+					return piece.Msg == "computed a range" && piece.Task == e.Task
+				}))
+			case e.Run == run && e.Msg == "conducting a play":
+				phases = append(phases, all.play(m, e))
+			}
 		}
 	}
 	slices.SortFunc(phases, func(a, b phase) int { return a.from.Compare(b.from) })
@@ -75,6 +77,10 @@ func (all machines) round(name string, whole span, isPiece func(entry) bool) pha
 	if len(stints) == 0 {
 		return p
 	}
+	slices.SortFunc(stints, func(a, b stint) int { return a.from.Compare(b.from) })
+	if usual := stints[len(stints)/2].from; usual.Before(whole.from) { // The leader's clock is ahead.
+		whole.from = usual
+	}
 	slices.SortFunc(stints, func(a, b stint) int { return a.to.Compare(b.to) })
 	most := (len(stints)*9+9)/10 - 1
 	p.half, p.last = stints[(len(stints)-1)/2].to.Sub(whole.from), stints[len(stints)-1].to.Sub(whole.from)
@@ -104,27 +110,29 @@ func describe(stints []stint, whole span) string {
 		100*u[stolen]/max(u.total(), 1))
 }
 
-func (all machines) play(finished entry) phase {
-	p, lasts := phase{name: finished.Play, span: finished.span()}, map[string]time.Duration{}
-	its := func(msg string) func(entry) bool {
-		return func(e entry) bool {
-			return e.Msg == msg && fmt.Sprint("lottery ", e.Lottery) == p.name && p.holds(e.Time)
-		}
-	}
-	exchanges := all.entries(its("finished an exchange"))
+func (all machines) play(conductor *machine, begun entry) phase {
+	p, lasts := phase{name: begun.Play, span: span{begun.Time, begun.Time}}, map[string]time.Duration{}
+	isIts := func(e entry) bool { return fmt.Sprint("lottery ", e.Lottery) == p.name }
+	exchanges := machines{conductor}.entries(func(e entry) bool {
+		return e.Msg == "finished an exchange" && e.Run == begun.Run && isIts(e)
+	})
 	for _, e := range exchanges {
+		p.to = e.Time
 		p.half += e.Half
 		p.most += e.Most
 		p.last += e.Took
 		lasts[e.Slowest] += e.Took - e.Half
 	}
+	isCast := func(e entry) bool { return e.Msg == "cast a troupe" && isIts(e) && p.holds(e.Time) }
 	for _, m := range all {
-		if len(machines{m}.entries(its("cast a troupe"))) > 0 {
+		if slices.ContainsFunc(m.log, isCast) {
 			p.workers++
 			p.add(m.useIn(p.span), 1)
 		}
 	}
-	p.tail = fmt.Sprint(len(exchanges), " exchanges")
+	own := conductor.useIn(p.span)
+	p.tail = fmt.Sprintf("%d exchanges; the conductor was %.0f%% idle", len(exchanges),
+		100*own[idle]/max(own.total(), 1))
 	names := slices.SortedFunc(maps.Keys(lasts), func(a, b string) int { return cmp.Compare(lasts[b], lasts[a]) })
 	for _, name := range names[:min(len(names), 3)] {
 		p.tail += fmt.Sprintf("; %s was %.2f late", name, lasts[name].Seconds())

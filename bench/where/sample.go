@@ -18,9 +18,9 @@ const (
 type use [uses]float64
 
 const (
-	// computing is the node's own code, and sending all else that is busy: the kernel, and any tunnel.
+	// computing is the node's own code, and kernel all else that is busy, which includes sending and any tunnel.
 	computing = iota
-	sending
+	kernel
 	disk
 	// stolen is what a virtual machine's host gave to others.
 	stolen
@@ -54,7 +54,7 @@ func sample(w io.Writer, pid string) error {
 		}
 		at, u := time.Now().UnixMilli(), now
 		u.add(last, -1)
-		if _, err := fmt.Fprintln(w, at-written, u[computing], u[sending], u[disk], u[stolen], u[idle]); err != nil {
+		if _, err := fmt.Fprintln(w, at-written, u[computing], u[kernel], u[disk], u[stolen], u[idle]); err != nil {
 			return err
 		}
 		last, written = now, at

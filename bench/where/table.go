@@ -6,7 +6,7 @@ import (
 )
 
 const head = `| Phase | Began | Took | Workers | Half | 90% | Last | Core-seconds ` +
-	`| Computing | Sending | Disk | Stolen | Waiting for work | For others | The last tenth |
+	`| Computing | Kernel and network | Disk | Stolen | Waiting for work | For others | The last tenth |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|`
 
 // printTable writes Markdown. Times are in seconds, from the first phase's beginning or from their own phase's.
