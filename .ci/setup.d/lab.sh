@@ -1,5 +1,4 @@
 # shellcheck shell=bash disable=SC2154
 # The lab's tests run real resolvers. Here a missing one is a failure, not a skip.
-install_packages gcc libc6-dev
 export ROLLCALL_LAB_PROGRAMS=$scratch/programs ROLLCALL_LAB_REQUIRED=1
 sh .ci/install-resolvers "$ROLLCALL_LAB_PROGRAMS"
