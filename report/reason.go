@@ -45,6 +45,10 @@ func (p Phase) Reason() string {
 		return fmt.Sprintf("In %s the key set breaks no limit, but denials that need TCP may not fit: up to %s a "+
 			"second at site %s, whose capacity for TCP is %s.",
 			p.Step, display.Count(p.Denials.PerSecond), p.Denials.Site, display.Count(p.Denials.Capacity))
+	case p.MarginNeeded > 0:
+		return fmt.Sprintf("In %s the records keep the limits, but the margin is too thin to rule out luck: too many "+
+			"resolvers could use it up by the hour of a fetch. Widen it to %s, with a remedy or a higher limit.",
+			p.Step, display.Plural(p.MarginNeeded, "user"))
 	case p.Stressed != nil && p.LuckOf != "" && p.Played != nil:
 		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if %s fetches the key set "+
 			"at another hour, or a full site drops more of its tries.", p.Step, p.LuckOf)

@@ -134,6 +134,9 @@ type Phase struct {
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// LuckOf names the resolver on whose luck a go would rest. Stressed is then Limit with its other luck.
 	LuckOf string `json:"luck_of,omitempty"`
+	// MarginNeeded is present if the records are a go, but too many resolvers could use up the margin by their luck to
+	// replay them all. A margin of so many users is never too thin for that.
+	MarginNeeded int64 `json:"margin_needed,omitempty"`
 	// Denials is present if the records are a go, but a site may lack room for those.
 	Denials *Denials `json:"denials_over_capacity,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.

@@ -88,6 +88,8 @@ func (v reportView) limits(p report.Phase) {
 	case l.Margin < 0:
 	case len(p.CheckErrors) > 0:
 		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
+	case p.MarginNeeded > 0:
+		row[1] = string(l.Rule) + " (too thin)"
 	case p.Denials != nil:
 		row = []any{p.Step, "denials over TCP", "", "", "", ""}
 	case p.Stressed != nil && p.Stressed.Margin < 0:

@@ -30,6 +30,6 @@ It is still a sample, but with a known error. A part that just breaks a limit is
 
 The last but one gains since the root without the excepted faults, and the twin's player, are no longer made for each replay. Of what is left in the first, 44% plays the caches themselves at their other hours, and 25% is their own luck. So the 0.2 of before any such check is out of reach without fewer hours.
 
-**Not covered.** The work is bounded by seeking no part with under a 1,024th of all users. So under a thinner margin a smaller part can be missed, as can a resolver that is not among the 256 largest. `TestNoGoRestsOnACachesLuckUnderAVeryThinMargin` is expected to fail.
+**Not covered.** The work was bounded by seeking no part with under a 1,024th of all users. [That gave a false `go` of its own](a-thin-margin-outran-the-search-for-luck.md).
 
 **Test.** `TestNoGoRestsOnTheLuckOfAFewOfACachesClients`.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 )
 
 // StakesBy returns the largest in words, as some round finds them.
@@ -26,4 +28,35 @@ func (j *Job) DenialTask() *Task { return j.denialTask() }
 func (j *Job) DenialUsersIn(result *Result) (map[resolver.DenialPath]int64, error) {
 	parts, err := answersIn[denialUsers](result, j.denialTask())
 	return sumOf(parts), err
+}
+
+// HarmedThoughSpared replays all who are not exposed in some phase, at so many other hours for each retiming.
+func (j *Job) HarmedThoughSpared(ctx context.Context, hours int64) (spared int, harmed []string, _ error) {
+	scene, err := j.scene(ctx, j.NoDrops())
+	for index := 0; index < j.roster.Len() && err == nil; index++ {
+		g := gambler{stake: stake{Index: index}, job: j, scene: scene}
+		s := shardRecords{job: j, player: newPlayer(ctx, scene)}
+		must.Have(0, j.drawStake(g.stake, &g.drawn))
+		s.drawn = g.drawn
+		own, until := must.Have(s.fortune()), int64(0)
+		for phase, span := range j.root.Phases {
+			if !j.root.IsUnsteadyBefore(span.To) && !s.isEventful(phase) {
+				until = span.To
+			}
+		}
+		if until == 0 {
+			continue
+		}
+		spared++
+		for n := range hours * int64(len(retimings)) {
+			t := retry{retimings[n/hours], n}
+			s.drawn = t.of(g.drawn)
+			s.player.Scene = g.retimed(t, s.drawn)
+			if more := keyset.Without(must.Have(s.fortune()).failing, own.failing); len(more) > 0 && more[0].From < until {
+				harmed = append(harmed, fmt.Sprint(must.Have(j.roster.ID(index)), " ", more[0]))
+				break
+			}
+		}
+	}
+	return spared, harmed, err
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/judge"
@@ -11,11 +12,10 @@ import (
 
 // No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
 // are right all the same. But one that could break a limit alone may miss a brief fault by luck, or see a new key just
-// in time. So each of the largest is replayed with other draws, and a phase is no go if more than one in a hundred
-// breaks a limit. No record changes. It meets the shares of the play, so its luck with drops is tried too.
+// in time. So each with more users than the margin is replayed with other draws, and a phase is no go if more than
+// one in a hundred breaks a limit. No record changes. It meets the shares of the play, so its luck with drops is tried.
 
 const (
-	mostGamblers = 256
 	// A resolver is replayed firstHours times, and up to allHours if any of those breaks a limit.
 	firstHours, allHours = 256, 1024
 	// A cache counts with its clients' users, once a replay of them all has shown that they do share its fate.
@@ -82,19 +82,32 @@ func (r *Rehearsal) tryOtherHours(
 ) error {
 	const firstFew = 16 // If one of those breaks a limit, the rest need no replay.
 	j := r.Job
-	if len(j.newGamble(s.Played, r.FirstPhase, phases, tallies).Bets) == 0 {
+	g, against := j.newGamble(s.Played, r.FirstPhase, phases, tallies), j.provisionalTask(s.Shares, load.Lottery{})
+	if len(g.Bets) == 0 {
 		return nil
 	}
 	stakes, err := r.largestStakes(ctx)
 	if err != nil {
 		return err
 	}
-	for _, some := range [][]stake{stakes[:firstFew], stakes[firstFew:mostGamblers]} {
-		g := j.newGamble(s.Played, r.FirstPhase, phases, tallies)
-		if err := r.summon(ctx, &g, some); err != nil {
-			return err
+	rolls, err := r.summon(ctx, against, g, stakes)
+	if err != nil {
+		return err
+	}
+	all := &newRolls(1)[0]
+	for k, b := range g.Bets {
+		if p := &phases[b.Phase-r.FirstPhase]; rolls[k].isTooLong() {
+			p.Decision, p.MarginNeeded = report.Undecided, b.ampleRoom(stakes)
+		} else {
+			all.add(&rolls[k])
 		}
-		broken, err := r.wager(ctx, j.provisionalTask(s.Shares, load.Lottery{}), g, some)
+	}
+	stakes = largest(slices.Collect(maps.Values(all.Gamblers)), len(all.Gamblers))
+	few := min(firstFew, len(stakes))
+	for _, some := range [][]stake{stakes[:few], stakes[few:]} {
+		g := j.newGamble(s.Played, r.FirstPhase, phases, tallies)
+		g.Witnesses = all.Witnesses
+		broken, err := r.wager(ctx, against, g, some)
 		for i, scores := range broken {
 			for _, score := range scores {
 				if p := &phases[score.Phase-r.FirstPhase]; err == nil && p.Decision == report.Go {

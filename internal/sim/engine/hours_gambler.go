@@ -11,7 +11,6 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/verdict"
 )
 
 // A gambler is one of the resolvers that are replayed.
@@ -63,32 +62,6 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 	}
 	err := one.replay(ctx, retimings[0], open)
 	return slices.DeleteFunc(open, func(s score) bool { return s.Breaks == 0 }), err
-}
-
-// isEventful reports whether, by the end of a phase, an hour could matter to the resolver just played even under a
-// steady root. None can if it has not failed, no hold-down has ended near a takeover, and it and its caches are quiet.
-func (s *shardRecords) isEventful(phase int) bool {
-	own, end := s.accounts[:len(s.drawn.Behaviours)], s.job.root.Phases[phase].To
-	for k := range own {
-		if slices.ContainsFunc(own[k].Failures, func(f verdict.Failure) bool { return f.From < end }) {
-			return true
-		}
-		for before := range phase {
-			if own[k].Keeps(before).Tight {
-				return true
-			}
-		}
-	}
-	return s.job.anyOnTheWay(&s.drawn, func(b *population.Behaviour) bool { return !isQuiet(b, end) })
-}
-
-// isQuiet reports whether, up to a moment, a behaviour has always run with the right time and on a sound path,
-// and nothing but a fetch has changed its keys. A restart then finds them as they were.
-func isQuiet(b *population.Behaviour, end int64) bool {
-	runs := b.Born == keyset.Always && (len(b.Outages) == 0 || b.Outages[0].From >= end)
-	sound := b.ClockOffset == 0 && b.ClockDriftPPB == 0 && b.LossPPB == 0
-	untouched := (len(b.Installs) == 0 || b.Installs[0].At >= end) && (len(b.Mends) == 0 || b.Mends[0].At >= end)
-	return runs && sound && untouched && b.State == population.Kept && b.AnchorRefresh == population.AnchorRefresh{}
 }
 
 // brokenTooOften returns those of some phases in which any retiming breaks a limit more than once in a hundred.

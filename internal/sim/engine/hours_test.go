@@ -1,12 +1,10 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -201,30 +199,4 @@ func TestNoGoRestsOnTheLuckOfAFewOfACachesClients(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The limit allows five users of five million, and ten get the new key soon after the switch.
-func TestNoGoRestsOnACachesLuckUnderAVeryThinMargin(t *testing.T) {
-	p := must.Have(plan.Parse("plan", []byte(`
-start: 2027-01-01
-end: 80d
-zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
-keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
-initial: {publish: [A], sign: [A]}
-steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]
-limits: {users_failing: 0.0001%, peak: 0.0001%}`)))
-	people := must.Have(population.Parse("people.yaml", []byte(`groups:
-- {name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]}
-- {name: old, count: 1, users: 5000000, software: powerdns, anchors: [A, B], upstream: isp}
-- {name: box, count: 10, software: powerdns, installs: [{at: 60d20h, anchors: [A, B]}], upstream: isp}`)))
-	seen := switchDecisions(t, p, people, 12)
-	if seen[report.NoGo] == 0 {
-		t.Fatalf("the seeds give %v", seen)
-	}
-	errLuck := errors.New("a go rests on the cache's hour")
-	var wrong error
-	if seen[report.Go] > 0 {
-		wrong = fmt.Errorf("%w: the seeds give %v", errLuck, seen)
-	}
-	known.Issue(t, wrong, errLuck)
 }

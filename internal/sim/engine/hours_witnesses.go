@@ -14,12 +14,8 @@ import (
 // They are chosen by their users, so many for each margin's worth. Any part of them that could break a limit is then
 // among them, however small it is beside the rest, and whatever it has in common.
 
-const (
-	// witnessesPerGrain is how many stand for the fewest users that could break a limit.
-	witnessesPerGrain = 32
-	// mostGrains bounds the work under a very thin margin, as mostGamblers does.
-	mostGrains = 1024
-)
+// witnessesPerGrain is how many stand for a grain: the fewest users that could break a limit.
+const witnessesPerGrain = 32
 
 // hearings says how many for each grain are played at an hour, for as long as they break a limit. The fewer they are,
 // the more each counts for, in percent, so that a part which does break it is not passed over.
@@ -27,64 +23,12 @@ var hearings = []struct{ perGrain, percent int64 }{{1, 400}, {4, 250}, {witnesse
 
 var purposeWitnesses = draw.NewPurpose("witnesses")
 
-// grain returns the users of the smallest part of a cache's clients that is sought.
-func (b bet) grain(cache stake) int64 {
-	return min(max(b.Room+1, b.Tally.Users/mostGrains), cache.Users)
-}
+func (b bet) grain() int64 { return b.Room + 1 }
 
 // isWitness picks the same ones for a fine grain as for a coarse one, and more.
 func isWitness(r *population.Resolver, grain int64) bool {
 	lot := r.Key.For(purposeWitnesses).Below(0, draw.Billion)
 	return draw.MulDiv(lot, grain, draw.Billion) < r.Users*witnessesPerGrain
-}
-
-// A summons is the errand that finds the witnesses of some caches, given the finest grain of each. All are by index.
-type summons struct{ Grains map[int]int64 }
-
-func (*summons) String() string { return "witnesses" }
-
-func (s *summons) do(_ context.Context, t *thread, position int) (any, error) {
-	found := map[int][]int{}
-	return found, t.eachShard(position, func(shard *population.Shard) error {
-		for i := range shard.Len() {
-			shard.Outline(i, &t.drawn)
-			call := func(cache int) bool {
-				if grain := s.Grains[cache]; grain > 0 && isWitness(&t.drawn, grain) {
-					found[cache] = append(found[cache], shard.Index(i))
-				}
-				return false
-			}
-			call(shard.Index(i))
-			t.job.anyOnTheWay(&t.drawn, func(b *population.Behaviour) bool {
-				return slices.ContainsFunc(b.Upstreams, call)
-			})
-		}
-		return nil
-	})
-}
-
-// summon gives a gamble those of each cache among some stakes.
-func (r *Rehearsal) summon(ctx context.Context, g *gamble, stakes []stake) error {
-	const positions = 32
-	grains := map[int]int64{}
-	for _, s := range stakes {
-		for _, b := range g.atStake(s.Users) {
-			if known := grains[s.Index]; s.Shared && (known == 0 || b.grain(s) < known) {
-				grains[s.Index] = b.grain(s)
-			}
-		}
-	}
-	if len(grains) == 0 {
-		return nil
-	}
-	parts, err := ask[map[int][]int](ctx, r, r.Job.overShards(&summons{grains}, positions))
-	g.Witnesses = map[int][]int{}
-	for _, found := range parts {
-		for cache, some := range found {
-			g.Witnesses[cache] = append(g.Witnesses[cache], some...)
-		}
-	}
-	return err
 }
 
 type witness struct {
@@ -99,7 +43,6 @@ type witness struct {
 // A panel is a bet with the witnesses to whom an hour could matter in it. It goes by no other phase.
 type panel struct {
 	bet
-	grain     int64
 	witnesses []*witness
 	// sampled is set if any of them stands for more than itself.
 	sampled bool
@@ -109,7 +52,7 @@ type panel struct {
 func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, error) {
 	panels := make([]panel, len(bets))
 	for k, b := range bets {
-		panels[k] = panel{bet: b, grain: b.grain(g.stake)}
+		panels[k] = panel{bet: b}
 	}
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
 		w := &witness{isCache: index == g.Index}
@@ -122,9 +65,9 @@ func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, e
 			return nil, err
 		}
 		for k := range panels {
-			if p := &panels[k]; isWitness(&w.drawn, p.grain) && (!p.Steady || s.isEventful(p.Phase)) {
+			if p := &panels[k]; isWitness(&w.drawn, p.grain()) && (!p.Steady || s.isEventful(p.Phase)) {
 				p.witnesses = append(p.witnesses, w)
-				p.sampled = p.sampled || w.drawn.Users*witnessesPerGrain < p.grain
+				p.sampled = p.sampled || w.drawn.Users*witnessesPerGrain < p.grain()
 			}
 		}
 	}
@@ -166,8 +109,8 @@ func (p *panel) hear(s *shardRecords, cache population.Resolver, replay int64) (
 		}
 		var more judge.Tally
 		for _, w := range p.witnesses {
-			weight := max(w.drawn.Users*witnessesPerGrain, p.grain)
-			if w.drawn.Key.For(purposeWitnesses).Below(replay, p.grain*witnessesPerGrain) >= weight*h.perGrain {
+			weight := max(w.drawn.Users*witnessesPerGrain, p.grain())
+			if w.drawn.Key.For(purposeWitnesses).Below(replay, p.grain()*witnessesPerGrain) >= weight*h.perGrain {
 				continue
 			}
 			if w.playedIn != replay {
@@ -180,7 +123,7 @@ func (p *panel) hear(s *shardRecords, cache population.Resolver, replay int64) (
 					return lost, err
 				}
 			}
-			users := max(w.drawn.Users, (p.grain+h.perGrain-1)/h.perGrain)
+			users := max(w.drawn.Users, (p.grain()+h.perGrain-1)/h.perGrain)
 			w.other.addBeyond(w.own, &more, frame, (users*h.percent+99)/100)
 		}
 		lost = score{Phase: p.Phase, Breaks: 1, First: frame.BrokenWith(p.Tally, &more)}

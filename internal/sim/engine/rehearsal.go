@@ -58,6 +58,8 @@ type Rehearsal struct {
 	told  told
 	// stakes is nil until it is needed.
 	stakes []stake
+	// cacheStakes holds those of all caches, by index, once it has the largest.
+	cacheStakes map[int]int64
 }
 
 // Run returns the report and the shares of each phase from the first.

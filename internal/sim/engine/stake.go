@@ -16,8 +16,8 @@ type stake struct {
 	Shared bool
 }
 
-// mostStakes is how many any check of luck looks at.
-const mostStakes = mostGamblers + 1
+// mostStakes is how many are known without another pass over everybody.
+const mostStakes = 257
 
 // stakeCount is the errand that finds the largest.
 type stakeCount struct{ Most int }
@@ -77,7 +77,7 @@ func (r *Rehearsal) largestStakes(ctx context.Context) ([]stake, error) {
 	for index, users := range ofCaches {
 		stakes = append(stakes, stake{Index: index, Users: users, Shared: true})
 	}
-	r.stakes = largest(append(stakes, make([]stake, mostStakes)...), mostStakes)
+	r.stakes, r.cacheStakes = largest(append(stakes, make([]stake, mostStakes)...), mostStakes), ofCaches
 	return r.stakes, err
 }
 

@@ -178,7 +178,8 @@ func (t *Reteller) settle() {
 		t.join(t.start, l.series(t.start.kind, keyset.Span{From: start, To: start + 1}, 1))
 		for kind := range Fetches {
 			first, _ := t.r.firstFetchAfter(start, kind, l)
-			if sent := (keyset.Span{From: start + first, To: t.next[kind]}); l.periods[kind] > 0 && sent.From < sent.To {
+			sent := keyset.Span{From: start + first, To: t.next[kind]}
+			if l.periods[kind] > 0 && sent.From < sent.To {
 				t.join(strand{kind: kind}, l.series(kind, sent, l.periods[kind]))
 			}
 		}

@@ -40,3 +40,23 @@ func (w *World) takesOverSoon(set int) bool {
 	since := w.PublishedSince(SignersOf(next), int(w.EraOf[set]))
 	return since > w.Sets[0].From && next.From < since+w.Slowest+rfc5011.AddHoldDown(last.TTL)+2*last.TTL
 }
+
+// IsChanging reports whether, at a moment, copies with other keys than the signer's may be left, or were a TTL ago.
+func (w *World) IsChanging(at int64) bool {
+	for era := w.EraOf[w.SetAt(at)]; era > 0; era-- {
+		if last := int(w.FirstOfEra[era]) - 1; at < w.GoneBy(last)+w.Sets[last].TTL {
+			return true
+		}
+	}
+	return false
+}
+
+// ToleratesClocks reports whether, before a moment, each copy is valid by any clock that is off by at most so much.
+func (w *World) ToleratesClocks(off, moment int64) bool {
+	for i := range w.SetAt(moment-1) + 1 {
+		if set := &w.Sets[i]; off >= min(set.From-set.Inception, set.Expiration-min(w.GoneBy(i), moment)) {
+			return false
+		}
+	}
+	return true
+}

@@ -51,6 +51,11 @@ func (s *search) rehearseBy(
 
 // decidingLimit is the harder of a phase's two. Where the play had ended, the unknown say nothing of what is lacking.
 func decidingLimit(p report.Phase) *report.Limit {
+	if p.MarginNeeded > 0 {
+		thin := *p.Limit
+		thin.Margin -= p.MarginNeeded
+		return &thin
+	}
 	if p.Limit == nil || p.PlayedUntil.IsZero() {
 		return cmp.Or(p.Stressed, p.Limit)
 	}

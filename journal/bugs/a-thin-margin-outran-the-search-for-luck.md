@@ -1,0 +1,32 @@
+# A `go` rested on luck, under a margin that was thinner than the search
+
+**Found by** reading what [the fix for a few of a cache's clients](a-few-of-a-caches-clients-were-not-sampled.md) left out.
+
+**How it showed.** The limit allows five users of five million, and ten get the new key 20 hours after the switch. Some seeds gave `go` and others `no-go`.
+
+**Cause.** Two bounds on the work dropped whoever lay beyond them: only the 256 largest were replayed, and no part of a cache's clients was sought with under a 1,024th of all users.
+
+**Fix.** Nobody is dropped. One pass finds, for each phase, all who are exposed to luck and could use up its margin, alone or as a cache's witnesses. If that comes to at most 2,048 plays at each hour, all are replayed. Otherwise the phase is `undecided`, and `margin_needed` names a margin that is never too thin. The old bounds allowed 1,280, so no phase that was within them is lost. The pass takes the place of those that found the witnesses.
+
+Being exposed now decides a phase, where it only cost time. So the rule spares two more kinds, without which hardly any large population could be a `go` at 0%: a clock that accepts every copy, and an install that is not within two TTLs of a change of keys.
+
+**Checking that rule** against the replays themselves found two holes that it had had before. One of 1,500 random inputs had the second. The first was a wrong guess at that, and real all the same.
+
+- A resolver that was seen without the signer shortly before a phase ended could last through it on its copy. Twelve seeds gave six `go` and six `no-go`.
+- One whose owner had repaired it just before the start had failed in no record, though at most other hours it would have.
+
+Both are now exposed.
+
+**Random inputs.** One or three small resolvers had a random life, beside 2 or 300 large ones, with or without a cache, on 16 seeds. Of 163 such inputs, 23 had both a `go` and a `no-go`. None has now, and the 43 that were a `go` on every seed still are.
+
+**Not built.**
+
+- Replaying all, however many, costs 768 rehearsals of them. A search for the least remedy would meet that in its last trials.
+- `undecided` for any thin margin needs no pass, but leaves no `go` at 0%.
+- A resolver that coasts from start to end is proved to be free of luck. But whether it coasts goes by the plan's future and the automaton's room.
+
+**Cost.** `halvard` under a limit of 2% stays a `go`, for 296 core-seconds against 295, side by side on a crowded machine.
+
+**What is left.** After a fault, an outage or a hasty change, everybody is exposed. So a population of over 2,048 is then no `go` under a margin of less than one resolver's users, even if nobody could fail.
+
+**Tests.** `TestNoGoRestsOnLuckUnderAVeryThinMargin`, `TestNoMarginIsTooThinWhereNobodyIsExposed`, `TestATooThinMarginSaysWhatWouldDo`, `TestNoGoRestsOnTheHourAtWhichALastCopyExpires` and `TestNoHourHarmsAResolverThatIsNotExposed`.
