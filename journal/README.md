@@ -64,6 +64,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [ranking-owners](ranking-owners.md) | What Owners and Compare cost where nearly all of an inventory fails |
 | [what-is-still-open](what-is-still-open.md) | When a step or an owner is overdue |
 | [draws](draws.md) | How a sweep draws guesses that are wrong together |
+| [operators-features-together](operators-features-together.md) | What held when the operators' four features were checked together |
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
 | [remedy](remedy.md) | How `remedy` finds the least that will do |
@@ -132,6 +133,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [conductors-time](conductors-time.md) | Where a conductor's own time goes, and what shortened it |
 | [whole-runs](whole-runs.md) | How a sweep fills a cluster |
 | [scheduler-on-machines](scheduler-on-machines.md) | What the scheduler gains on 32 machines |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes on 32 and 491 machines, and what stands in the way |
 | [freezes-on-a-budget](freezes-on-a-budget.md) | How freezes are tested within a memory budget |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
@@ -172,6 +174,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-the-fixes-of-sites-and-luck](trying-the-fixes-of-sites-and-luck.md) | What broke in the fixes of sites and of luck |
 | [trying-sites-and-luck-again](trying-sites-and-luck-again.md) | What broke in the fixes that followed those |
 | [splitting-population](splitting-population.md) | How `population` and the run's record were split |
+| [splitting-resolver](splitting-resolver.md) | How `sim/resolver` was split, and its words made plain |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |
 
 ## Replaced designs

@@ -1,6 +1,6 @@
 # Open weaknesses and leads of model 7
 
-None of these has a test yet. Those that have one are the [known issues](../README.md#known-issues). What a rule gives, or what cannot be fixed, is in the manual.
+None of these has a test yet. Those that have one are the known [wrong answers](../README.md#known-issues) and [needless doubts](../docs/reference/known-issues.md). What a rule gives, or what cannot be fixed, is in the manual.
 
 **The journal**
 
@@ -12,6 +12,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
 - A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start.
 - Founders that d9cac0c3 removed ask the coordinators only once, as they start. The spin models do not cover founding.
+- After a power cut, a replica checks its file in the order of its tree, with nothing cached. On a shared disk of 200 operations a second, [a start took over 20 s](promises-at-the-end.md#power-cuts). Reading the file through once beforehand was not tried.
 - `cluster recover` needs hard links.
 - When a backup is replaced, a deletion of format 6 or before is matched by the rehearsal's name alone.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
@@ -20,7 +21,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The scheduler**
 
 - [Crews](crews.md): each lost troupe has all the others tell their load afresh, and a lost conductor has all cast again. A slow conductor of over ten workers is not noticed.
-- [Sweeps](whole-runs.md): with one run for each worker, the slowest machines end the sweep. A whole run counts on 1 KB a resolver, even without overload.
+- One conductor takes in every troupe's answer. So `twenty-million` on 500 small machines [takes twice as long as in d9cac0c3](where-the-time-goes.md#what-broke-first-a-conductor-with-one-core), and four times if no worker is large.
+- [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
@@ -47,8 +49,10 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - A small `go` with many large caches has become dear: 60 caches with outages take 3.4 core-seconds, against 0.2 before their luck was checked.
 - If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.
 - A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly.
-- A first `max_reply` over 1,452 bytes in mid-rollover makes a cache that is known only from captures opaque, and so its clients `unknown`, in earlier phases too.
 - Over 16,000 resolvers, a played phase can show a UDP peak from the first census beside a far lower TCP peak from the play.
+- After a fault, an outage or a hasty change everybody is exposed to luck. So over 2,048 resolvers are then [no `go` under a limit of 0%](bugs/a-thin-margin-outran-the-search-for-luck.md), even if none could fail.
+- The census plays each uneventful life of a resolver that has no class, such as one whose clock is days ahead. With restarts every few minutes [that is dear](bugs/the-future-cut-a-samples-series.md).
+- A row from captures is rehearsed without fragments only for replies over 1,452 bytes, even if it is given a smaller `mtu`. With over 8 other candidates it loses them all at such a `max_reply`, in earlier phases too. Both were read from the code.
 - The table of built-in keys follows the makers' releases. A distribution's backport gives a needless `fails`, until the row has `anchors`.
 
 **Facts**
@@ -61,7 +65,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - [A search's budget](polls-in-remedy.md) does not see calm days that are played in 16 lotteries, and a mixture may ask for far too much capacity. Its polls run on the operator's machine, as do the passes of the commands `owners` and `diff`.
 - `size` and `remedy` propose no new site, and no dated change of `tcp_connections`.
-- Some messages still say "mend" for a promise, and a few of those are saved in entries.
 - `--force` keeps a backup or an export only against a file of its own kind.
 - The Lua of a PowerDNS that does not validate is not read, nor the policy zones that it names. A PowerDNS with `rpzPrimary` is always opaque.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
@@ -79,4 +82,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Nobody else has tried [the last three fixes of sites and luck](trying-sites-and-luck-again.md). A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
+- Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
+- `TestADryRunSaysWhatTheAmendmentThenDoes` fails if its coordinator takes 5 s for a forecast, as happened twice at a load of 600. `FuzzBIND` once ran out of time at 450.
 - The start-up rule's model has been searched to its end only for three replicas.

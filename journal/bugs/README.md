@@ -5,6 +5,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 
 | File | Bug |
 |---|---|
+| [a-caches-memory-of-bad-data-was-forgotten](a-caches-memory-of-bad-data-was-forgotten.md) | A cache's memory of a retired site's bad data did not reach its clients |
 | [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
 | [a-forwarder-outlasted-its-caches-recovery](a-forwarder-outlasted-its-caches-recovery.md) | A forwarder that had fallen back was sure to fail until its cache recovered |
@@ -20,6 +21,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
+| [a-thin-margin-outran-the-search-for-luck](a-thin-margin-outran-the-search-for-luck.md) | A `go` rested on luck, under a margin that was thinner than the search |
 | [a-trail-kept-its-crowds](a-trail-kept-its-crowds.md) | A trail kept the crowds of its old phase |
 | [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
@@ -95,6 +97,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [copies-and-late-packets-were-miscounted](copies-and-late-packets-were-miscounted.md) | Copies and late packets were miscounted |
 | [copy-of-a-change-overtook-its-refusal](copy-of-a-change-overtook-its-refusal.md) | A copy of a change overtook its refusal |
 | [copy-of-a-promise-brought-it-back](copy-of-a-promise-brought-it-back.md) | A copy of a promise brought back a date that had slipped |
+| [copy-of-one-date-cleared-a-doubt](copy-of-one-date-cleared-a-doubt.md) | A copy of the same date cleared a doubt |
 | [copy-put-helpers-key-in-image](copy-put-helpers-key-in-image.md) | A copy of files put a helper's key into the image |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
@@ -175,6 +178,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [failed-start-flooded-too-little](failed-start-flooded-too-little.md) | The course of a failed start flooded too little |
 | [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never got a set that had expired in it |
+| [false-alarm-split-the-next-election](false-alarm-split-the-next-election.md) | A false alarm split the next election |
 | [false-alarm-stopped-a-record-for-good](false-alarm-stopped-a-record-for-good.md) | A false alarm stopped a record for good |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
 | [fast-clock-validated-by-luck](fast-clock-validated-by-luck.md) | A fast clock validated by the luck of its cache's timer |
@@ -258,6 +262,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-record-stopped-catching-up](large-record-stopped-catching-up.md) | A field without a bound made a record that no replica could pull |
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |
+| [larger-replies-made-a-cache-opaque](larger-replies-made-a-cache-opaque.md) | Larger replies made a captured cache opaque in the past |
 | [last-zsk-change-was-not-met](last-zsk-change-was-not-met.md) | A plan ended before a larger ZSK had reached the caches |
 | [late-approval-of-a-correction-outlived-its-take-back](late-approval-of-a-correction-outlived-its-take-back.md) | A correction's late approval outlived its take-back |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
@@ -619,6 +624,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-panicked-for-a-renamed-phase](sweep-panicked-for-a-renamed-phase.md) | `sweep --phase` panicked if a variant lacked that phase |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
+| [the-future-cut-a-samples-series](the-future-cut-a-samples-series.md) | A phase's sampled load depended on the plan's end |
+| [the-home-site-decided](the-home-site-decided.md) | A resolver validated by the luck of its home |
 | [the-rig-took-a-question-for-a-link](the-rig-took-a-question-for-a-link.md) | The fault rig took a worker's question for its link |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [third-run-found-a-place](third-run-found-a-place.md) | A test's third run found a place of its own |
@@ -691,8 +698,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [watch-omitted-clients-users](watch-omitted-clients-users.md) | `watch` counted a cache without its clients |
 | [what-if-offered-a-plan-that-amend-refuses](what-if-offered-a-plan-that-amend-refuses.md) | What if offered a plan that `amend` refuses |
 | [withheld-files-left-no-mark](withheld-files-left-no-mark.md) | A host looked better without its state or a drop-in, and its row did not say so |
+| [witnesses-were-heard-only-after-a-takeover](witnesses-were-heard-only-after-a-takeover.md) | A `go` rested on a cache's hour at any change but a takeover |
 | [worker-kept-a-revoked-coordinator](worker-kept-a-revoked-coordinator.md) | A worker kept its link to a revoked coordinator |
 | [workers-stayed-cut-off](workers-stayed-cut-off.md) | Workers stayed with a coordinator that had lost the journal |
+| [worst-step-recovered-unplayed](worst-step-recovered-unplayed.md) | The worst step was not the one in which everybody failed |
 | [write-outlived-its-authority](write-outlived-its-authority.md) | A write outlived its authority |
 | [write-refused-with-a-colleagues](write-refused-with-a-colleagues.md) | A valid write is refused along with a colleague's |
 | [writes-outgrew-the-budget](writes-outgrew-the-budget.md) | A write over HTTP took a replica to four times its memory budget |
