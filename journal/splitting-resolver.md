@@ -16,6 +16,13 @@ Each cut was tried on the type checker's graph of uses first, as [for the popula
 
 `untimed.go` became `root/hazard.go`, `untimed_fetchers.go`, `untimed_leeway.go`, and the account's doubts.
 
+**Speed.** `halvard` without a cluster, on four threads of a busy machine, took these core-seconds in turn, with the same digests. The second build has a fresh profile for guided optimisation, and the renames below. The noise is larger than any difference.
+
+| Build | Four runs |
+|---|---|
+| 21e56846 | 111, 103, 110, 114 |
+| After | 90, 110, 100, 111 |
+
 ## Words
 
 | Was | Is | Since the word also meant |
