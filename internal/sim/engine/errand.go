@@ -20,7 +20,7 @@ type errand interface {
 
 func init() {
 	for _, e := range []errand{
-		&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &summons{}, &gamble{}, &holdingsIn{},
+		&poll{}, &stakeCount{}, &denialCount{}, &otherLotsOf{}, &summons{}, &luckCheck{}, &holdingsIn{},
 	} {
 		gob.Register(e)
 	}

@@ -34,10 +34,10 @@ func (j *Job) DenialUsersIn(result *Result) (map[resolver.DenialPath]int64, erro
 func (j *Job) HarmedThoughSpared(ctx context.Context, hours int64) (spared int, harmed []string, _ error) {
 	scene, err := j.scene(ctx, j.NoDrops())
 	for index := 0; index < j.roster.Len() && err == nil; index++ {
-		g := gambler{stake: stake{Index: index}, job: j, scene: scene}
+		rp := replayer{stake: stake{Index: index}, job: j, scene: scene}
 		s := shardRecords{job: j, player: newPlayer(ctx, scene)}
-		must.Have(0, j.drawStake(g.stake, &g.drawn))
-		s.drawn = g.drawn
+		must.Have(0, j.drawStake(rp.stake, &rp.drawn))
+		s.drawn = rp.drawn
 		own, until := must.Have(s.fortune()), int64(0)
 		for phase, span := range j.root.Phases {
 			if !j.root.IsUnsteadyBefore(span.To) && !s.isEventful(phase) {
@@ -50,8 +50,8 @@ func (j *Job) HarmedThoughSpared(ctx context.Context, hours int64) (spared int, 
 		spared++
 		for n := range hours * int64(len(retimings)) {
 			t := retry{retimings[n/hours], n}
-			s.drawn = t.of(g.drawn)
-			s.player.Scene = g.retimed(t, s.drawn)
+			s.drawn = t.of(rp.drawn)
+			s.player.Scene = rp.retimed(t, s.drawn)
 			if more := keyset.Without(must.Have(s.fortune()).failing, own.failing); len(more) > 0 && more[0].From < until {
 				harmed = append(harmed, fmt.Sprint(must.Have(j.roster.ID(index)), " ", more[0]))
 				break

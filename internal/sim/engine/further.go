@@ -77,12 +77,12 @@ func (c *confirmation) judgeFurther(ctx context.Context, p *Play) (*further, err
 		return nil, err
 	}
 	f.judged = c.Job.reports(task, result)
-	g := c.Job.newGamble(f.Played, 0, f.judged, result.tallies)
-	g.Pooled = true
+	lc := c.Job.newLuckCheck(f.Played, 0, f.judged, result.tallies)
+	lc.Pooled = true
 	swings := c.anyNeedsSwings(f)
 	return f, parallel.Limited(ctx, 2, min(2, c.abreast(true)), func(ctx context.Context, i int) (err error) {
 		if i == 0 {
-			f.luck, err = c.wager(ctx, task, g, c.stakes[:min(len(c.stakes), mostPooled)])
+			f.luck, err = c.checkLuck(ctx, task, lc, c.stakes[:min(len(c.stakes), mostPooled)])
 		} else if swings {
 			err = c.findSwings(ctx, f)
 		}

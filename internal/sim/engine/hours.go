@@ -22,10 +22,10 @@ const (
 	mostInquiries = 8
 )
 
-// A gamble is the errand that replays each of some resolvers.
-type gamble struct {
-	// Bets holds the phases that are a go.
-	Bets   []bet
+// A luckCheck is the errand that replays each of some resolvers.
+type luckCheck struct {
+	// Claims holds the phases that are a go.
+	Claims []claim
 	Stakes []stake
 	// Witnesses holds those of each cache, by index.
 	Witnesses map[int][]int
@@ -33,9 +33,10 @@ type gamble struct {
 	Pooled bool
 }
 
-func (*gamble) String() string { return "luck" }
+func (*luckCheck) String() string { return "luck" }
 
-type bet struct {
+// A claim is that a phase is a go.
+type claim struct {
 	Phase int
 	// Room is the most users whose luck cannot break a limit.
 	Room  int64
@@ -44,8 +45,10 @@ type bet struct {
 	Steady bool
 }
 
-// newGamble takes some phases from the first on, with their tallies. played holds all, from the plan's first.
-func (j *Job) newGamble(played []*playedPhase, first int, phases []report.Phase, tallies []*judge.Tally) (g gamble) {
+// newLuckCheck takes some phases from the first on, with their tallies. played holds all, from the plan's first.
+func (j *Job) newLuckCheck(
+	played []*playedPhase, first int, phases []report.Phase, tallies []*judge.Tally,
+) (lc luckCheck) {
 	for k, p := range phases {
 		unsteady := j.root.IsUnsteadyBefore(j.root.Phases[first+k].To) ||
 			slices.ContainsFunc(played[:first+k+1], (*playedPhase).dropped)
@@ -56,24 +59,24 @@ func (j *Job) newGamble(played []*playedPhase, first int, phases []report.Phase,
 		if e := p.Limit.Exposed; e != nil {
 			room = min(room, e.Allowed-e.Users)
 		}
-		g.Bets = append(g.Bets, bet{first + k, room, tallies[k], !unsteady})
+		lc.Claims = append(lc.Claims, claim{first + k, room, tallies[k], !unsteady})
 	}
-	return g
+	return lc
 }
 
-// atStake returns the bets that the luck of so many users could lose.
-func (g *gamble) atStake(users int64) []bet {
-	return slices.DeleteFunc(slices.Clone(g.Bets), func(b bet) bool { return users <= b.Room })
+// atStake returns the claims that the luck of so many users could refute.
+func (lc *luckCheck) atStake(users int64) []claim {
+	return slices.DeleteFunc(slices.Clone(lc.Claims), func(b claim) bool { return users <= b.Room })
 }
 
-// wager returns the scores in which limits were broken, for each of some stakes in order, as far as any could be.
-func (r *Rehearsal) wager(ctx context.Context, against *Task, g gamble, stakes []stake) ([][]score, error) {
-	g.Stakes = slices.DeleteFunc(slices.Clone(stakes), func(s stake) bool { return len(g.atStake(s.Users)) == 0 })
-	if len(g.Stakes) == 0 {
+// checkLuck returns the scores in which limits were broken, for each of some stakes in order, as far as any could be.
+func (r *Rehearsal) checkLuck(ctx context.Context, against *Task, lc luckCheck, stakes []stake) ([][]score, error) {
+	lc.Stakes = slices.DeleteFunc(slices.Clone(stakes), func(s stake) bool { return len(lc.atStake(s.Users)) == 0 })
+	if len(lc.Stakes) == 0 {
 		return nil, nil
 	}
-	g.Bets = g.atStake(stakes[0].Users)
-	return ask[[]score](ctx, r, against.with(&g, len(g.Stakes)))
+	lc.Claims = lc.atStake(stakes[0].Users)
+	return ask[[]score](ctx, r, against.with(&lc, len(lc.Stakes)))
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
@@ -82,32 +85,32 @@ func (r *Rehearsal) tryOtherHours(
 ) error {
 	const firstFew = 16 // If one of those breaks a limit, the rest need no replay.
 	j := r.Job
-	g, against := j.newGamble(s.Played, r.FirstPhase, phases, tallies), j.provisionalTask(s.Shares, load.Lottery{})
-	if len(g.Bets) == 0 {
+	lc, against := j.newLuckCheck(s.Played, r.FirstPhase, phases, tallies), j.provisionalTask(s.Shares, load.Lottery{})
+	if len(lc.Claims) == 0 {
 		return nil
 	}
 	stakes, err := r.largestStakes(ctx)
 	if err != nil {
 		return err
 	}
-	rolls, err := r.summon(ctx, against, g, stakes)
+	rolls, err := r.summon(ctx, against, lc, stakes)
 	if err != nil {
 		return err
 	}
 	all := &newRolls(1)[0]
-	for k, b := range g.Bets {
+	for k, b := range lc.Claims {
 		if p := &phases[b.Phase-r.FirstPhase]; rolls[k].isTooLong() {
 			p.Decision, p.MarginNeeded = report.Undecided, b.ampleRoom(stakes)
 		} else {
 			all.add(&rolls[k])
 		}
 	}
-	stakes = largest(slices.Collect(maps.Values(all.Gamblers)), len(all.Gamblers))
+	stakes = largest(slices.Collect(maps.Values(all.Replayed)), len(all.Replayed))
 	few := min(firstFew, len(stakes))
 	for _, some := range [][]stake{stakes[:few], stakes[few:]} {
-		g := j.newGamble(s.Played, r.FirstPhase, phases, tallies)
-		g.Witnesses = all.Witnesses
-		broken, err := r.wager(ctx, against, g, some)
+		lc := j.newLuckCheck(s.Played, r.FirstPhase, phases, tallies)
+		lc.Witnesses = all.Witnesses
+		broken, err := r.checkLuck(ctx, against, lc, some)
 		for i, scores := range broken {
 			for _, score := range scores {
 				if p := &phases[score.Phase-r.FirstPhase]; err == nil && p.Decision == report.Go {

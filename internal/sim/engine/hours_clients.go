@@ -10,16 +10,16 @@ import (
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// retimed returns the scene of a replay. The hours of the caches above the gambler are part of its luck.
-func (g *gambler) retimed(t retry, self population.Resolver) *fastforward.Scene {
-	j := g.job
-	other := &fastforward.Scene{Root: j.root, Shares: g.scene.Shares, Until: g.scene.Until}
+// retimed returns the scene of a replay. The hours of the caches above the resolver are part of its luck.
+func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scene {
+	j := rp.job
+	other := &fastforward.Scene{Root: j.root, Shares: rp.scene.Shares, Until: rp.scene.Until}
 	other.Cache = func(index int) (*population.Resolver, error) {
-		if index == g.Index {
+		if index == rp.Index {
 			return &self, nil
 		}
 		r, err := j.roster.Cache(index)
-		if err == nil && j.dependsOn(&g.drawn, index) {
+		if err == nil && j.dependsOn(&rp.drawn, index) {
 			r = new(t.of(*r))
 		}
 		return r, err
@@ -28,13 +28,13 @@ func (g *gambler) retimed(t retry, self population.Resolver) *fastforward.Scene 
 }
 
 // harmBelow returns what more a cache and all who depend on it suffer in a replay.
-func (g *gambler) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*judge.Tally, error) {
-	j, cache := g.job, g.Index
-	other := g.retimed(t, g.in(t))
+func (rp *replayer) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*judge.Tally, error) {
+	j, cache := rp.job, rp.Index
+	other := rp.retimed(t, rp.in(t))
 	parts := make([]judge.Tally, j.Shards())
 	err := parallel.Each(ctx, len(parts), func(number int) error {
 		shard, err := j.roster.Shard(number)
-		was := shardRecords{job: j, player: newPlayer(ctx, g.scene)}
+		was := shardRecords{job: j, player: newPlayer(ctx, rp.scene)}
 		is := shardRecords{job: j, player: newPlayer(ctx, other)}
 		for i := 0; err == nil && i < shard.Len(); i++ {
 			shard.Outline(i, &was.drawn)
@@ -44,7 +44,7 @@ func (g *gambler) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*
 			shard.Draw(i, &was.drawn)
 			is.drawn = was.drawn
 			if shard.Index(i) == cache {
-				is.drawn = g.in(t)
+				is.drawn = rp.in(t)
 			}
 			var own, worse fortune
 			own, err = was.fortune()

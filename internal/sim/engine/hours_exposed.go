@@ -20,22 +20,22 @@ const mostReplayedAtOnce = 2048
 
 // ampleRoom returns a margin that never needs so many, given the largest stakes. It leaves 256 at stake, and has the
 // witnesses for 1,024 grains.
-func (b bet) ampleRoom(stakes []stake) int64 {
+func (b claim) ampleRoom(stakes []stake) int64 {
 	const grains = 1024
 	return max(stakes[mostStakes-1].Users, b.Tally.Users/grains)
 }
 
-// A summons is the errand that finds who is to be replayed for some bets. Caches holds the stakes of those at stake.
+// A summons is the errand that finds who is to be replayed for some claims. Caches holds the stakes of those at stake.
 type summons struct {
-	Bets   []bet
+	Claims []claim
 	Caches map[int]int64
 }
 
 func (*summons) String() string { return "witnesses" }
 
-// A roll is who is to be replayed for one bet. All are by index.
+// A roll is who is to be replayed for one claim. All are by index.
 type roll struct {
-	Gamblers  map[int]stake
+	Replayed  map[int]stake
 	Witnesses map[int][]int
 	// Heard is how many of those are played in witnessesPerGrain hours.
 	Heard int64
@@ -44,33 +44,33 @@ type roll struct {
 func newRolls(count int) []roll {
 	rolls := make([]roll, count)
 	for k := range rolls {
-		rolls[k] = roll{Gamblers: map[int]stake{}, Witnesses: map[int][]int{}}
+		rolls[k] = roll{Replayed: map[int]stake{}, Witnesses: map[int][]int{}}
 	}
 	return rolls
 }
 
 func (r *roll) isTooLong() bool {
-	return int64(len(r.Gamblers))+r.Heard/witnessesPerGrain > mostReplayedAtOnce
+	return int64(len(r.Replayed))+r.Heard/witnessesPerGrain > mostReplayedAtOnce
 }
 
 func (r *roll) add(other *roll) {
-	maps.Copy(r.Gamblers, other.Gamblers)
+	maps.Copy(r.Replayed, other.Replayed)
 	for cache, some := range other.Witnesses {
 		r.Witnesses[cache] = append(r.Witnesses[cache], some...)
 	}
 	r.Heard += other.Heard
 }
 
-// summon returns the roll of each of a gamble's bets.
-func (r *Rehearsal) summon(ctx context.Context, against *Task, g gamble, stakes []stake) ([]roll, error) {
+// summon returns the roll of each of a luckCheck's claims.
+func (r *Rehearsal) summon(ctx context.Context, against *Task, lc luckCheck, stakes []stake) ([]roll, error) {
 	const positions = 32
-	rolls, s := newRolls(len(g.Bets)), summons{g.Bets, maps.Clone(r.cacheStakes)}
-	isSafe := func(users int64) bool { return len(g.atStake(users)) == 0 }
+	rolls, s := newRolls(len(lc.Claims)), summons{lc.Claims, maps.Clone(r.cacheStakes)}
+	isSafe := func(users int64) bool { return len(lc.atStake(users)) == 0 }
 	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return isSafe(users) })
 	if len(s.Caches) == 0 && isSafe(stakes[mostStakes-1].Users) { // That spares a pass over everybody.
-		for k, b := range g.Bets {
+		for k, b := range lc.Claims {
 			for _, one := range stakes[:slices.IndexFunc(stakes, func(s stake) bool { return s.Users <= b.Room })] {
-				rolls[k].Gamblers[one.Index] = one
+				rolls[k].Replayed[one.Index] = one
 			}
 		}
 		return rolls, nil
@@ -85,7 +85,7 @@ func (r *Rehearsal) summon(ctx context.Context, against *Task, g gamble, stakes 
 }
 
 func (s *summons) do(_ context.Context, t *thread, position int) (any, error) {
-	rolls := newRolls(len(s.Bets))
+	rolls := newRolls(len(s.Claims))
 	return rolls, t.eachShard(position, func(shard *population.Shard) (err error) {
 		for i := 0; i < shard.Len() && err == nil; i++ {
 			err = s.call(&t.shardRecords, shard, i, rolls)
@@ -99,7 +99,7 @@ func (s *summons) call(records *shardRecords, shard *population.Shard, i int, ro
 	r, index := &records.drawn, shard.Index(i)
 	shard.Outline(i, r)
 	own, played := stake{Index: index, Users: max(s.Caches[index], r.Users), Shared: s.Caches[index] > 0}, false
-	for k, b := range s.Bets {
+	for k, b := range s.Claims {
 		var caches []int
 		if len(s.Caches) > 0 && !rolls[k].isTooLong() && isWitness(r, b.grain()) {
 			caches = s.cachesOf(records.job, r, index, b)
@@ -118,10 +118,10 @@ func (s *summons) call(records *shardRecords, shard *population.Shard, i int, ro
 			continue
 		}
 		if own.Users > b.Room {
-			rolls[k].Gamblers[index] = own
+			rolls[k].Replayed[index] = own
 		}
 		for _, cache := range caches {
-			rolls[k].Gamblers[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
+			rolls[k].Replayed[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
 			rolls[k].Witnesses[cache] = append(rolls[k].Witnesses[cache], index)
 		}
 		if len(caches) > 0 {
@@ -131,8 +131,8 @@ func (s *summons) call(records *shardRecords, shard *population.Shard, i int, ro
 	return nil
 }
 
-// cachesOf returns those at stake in a bet that a resolver is or depends on.
-func (s *summons) cachesOf(j *Job, r *population.Resolver, index int, b bet) []int {
+// cachesOf returns those at stake in a claim that a resolver is or depends on.
+func (s *summons) cachesOf(j *Job, r *population.Resolver, index int, b claim) []int {
 	caches := []int{index}
 	j.anyOnTheWay(r, func(own *population.Behaviour) bool {
 		caches = append(caches, own.Upstreams...)

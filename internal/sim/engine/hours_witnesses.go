@@ -23,7 +23,7 @@ var hearings = []struct{ perGrain, percent int64 }{{1, 400}, {4, 250}, {witnesse
 
 var purposeWitnesses = draw.NewPurpose("witnesses")
 
-func (b bet) grain() int64 { return b.Room + 1 }
+func (b claim) grain() int64 { return b.Room + 1 }
 
 // isWitness picks the same ones for a fine grain as for a coarse one, and more.
 func isWitness(r *population.Resolver, grain int64) bool {
@@ -40,23 +40,23 @@ type witness struct {
 	isCache bool
 }
 
-// A panel is a bet with the witnesses to whom an hour could matter in it. It goes by no other phase.
+// A panel is a claim with the witnesses to whom an hour could matter in it. It goes by no other phase.
 type panel struct {
-	bet
+	claim
 	witnesses []*witness
 	// sampled is set if any of them stands for more than itself.
 	sampled bool
 }
 
-// panels returns those of some bets.
-func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, error) {
-	panels := make([]panel, len(bets))
-	for k, b := range bets {
-		panels[k] = panel{bet: b}
+// panels returns those of some claims.
+func (rp *replayer) panels(s *shardRecords, claims []claim, indexes []int) ([]panel, error) {
+	panels := make([]panel, len(claims))
+	for k, b := range claims {
+		panels[k] = panel{claim: b}
 	}
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
-		w := &witness{isCache: index == g.Index}
-		err := g.job.drawStake(stake{Index: index}, &w.drawn)
+		w := &witness{isCache: index == rp.Index}
+		err := rp.job.drawStake(stake{Index: index}, &w.drawn)
 		if err == nil {
 			s.drawn = w.drawn
 			w.own, err = s.fortune()
@@ -74,16 +74,16 @@ func (g *gambler) panels(s *shardRecords, bets []bet, indexes []int) ([]panel, e
 	return slices.DeleteFunc(panels, func(p panel) bool { return len(p.witnesses) == 0 }), nil
 }
 
-// brokenByWitnesses returns those of some bets that a cache's witnesses lose at any other hour.
-func (g *gambler) brokenByWitnesses(ctx context.Context, bets []bet, indexes []int) (broken []score, _ error) {
-	s := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	open, err := g.panels(&s, bets, indexes)
+// brokenByWitnesses returns those of some claims that a cache's witnesses refute at any other hour.
+func (rp *replayer) brokenByWitnesses(ctx context.Context, claims []claim, indexes []int) (broken []score, _ error) {
+	s := shardRecords{job: rp.job, player: newPlayer(ctx, rp.scene)}
+	open, err := rp.panels(&s, claims, indexes)
 	replay := int64(0)
 	for _, change := range retimings {
-		for n := int64(1); n <= firstHours && change.suits(&g.drawn) && len(open) > 0 && err == nil; n++ {
+		for n := int64(1); n <= firstHours && change.suits(&rp.drawn) && len(open) > 0 && err == nil; n++ {
 			t := retry{change, n}
-			cache := t.of(g.drawn)
-			s.player.Scene = g.retimed(t, cache)
+			cache := t.of(rp.drawn)
+			s.player.Scene = rp.retimed(t, cache)
 			replay++
 			open = slices.DeleteFunc(open, func(one panel) bool {
 				var lost score

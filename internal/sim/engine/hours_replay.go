@@ -13,8 +13,8 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// A gambler is one of the resolvers that are replayed.
-type gambler struct {
+// A replayer replays one resolver.
+type replayer struct {
 	stake
 	job   *Job
 	scene *fastforward.Scene
@@ -33,8 +33,8 @@ type score struct {
 	allowed, inquiries int
 }
 
-func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
-	one := gambler{stake: g.Stakes[position], job: t.job, scene: t.player.Scene, replays: allHours}
+func (lc *luckCheck) do(ctx context.Context, t *thread, position int) (any, error) {
+	one := replayer{stake: lc.Stakes[position], job: t.job, scene: t.player.Scene, replays: allHours}
 	if err := t.job.drawStake(one.stake, &one.drawn); err != nil {
 		return nil, err
 	}
@@ -43,17 +43,17 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 		return nil, err
 	}
 	var open []score
-	for _, b := range g.atStake(one.Users) {
-		if !b.Steady || !g.Pooled && own.isEventful(b.Phase) {
+	for _, b := range lc.atStake(one.Users) {
+		if !b.Steady || !lc.Pooled && own.isEventful(b.Phase) {
 			open = append(open, score{Phase: b.Phase, tally: b.Tally, allowed: allHours / 100})
 		}
 	}
-	if !g.Pooled {
+	if !lc.Pooled {
 		broken, err := one.brokenTooOften(ctx, open)
 		if err != nil || one.drawn.Opaque {
 			return broken, err
 		}
-		more, err := one.brokenByWitnesses(ctx, g.atStake(one.Users), g.Witnesses[one.Index])
+		more, err := one.brokenByWitnesses(ctx, lc.atStake(one.Users), lc.Witnesses[one.Index])
 		return append(broken, more...), err
 	}
 	one.replays = otherLots
@@ -65,9 +65,9 @@ func (g *gamble) do(ctx context.Context, t *thread, position int) (any, error) {
 }
 
 // brokenTooOften returns those of some phases in which any retiming breaks a limit more than once in a hundred.
-func (g *gambler) brokenTooOften(ctx context.Context, open []score) (broken []score, _ error) {
+func (rp *replayer) brokenTooOften(ctx context.Context, open []score) (broken []score, _ error) {
 	for i, change := range retimings {
-		if err := g.replay(ctx, change, open); err != nil {
+		if err := rp.replay(ctx, change, open); err != nil {
 			return nil, err
 		}
 		var still []score
@@ -87,26 +87,26 @@ func (g *gambler) brokenTooOften(ctx context.Context, open []score) (broken []sc
 }
 
 // longestTTL is how long a shared cache may keep a bad set in a phase. No later phase has a part in that.
-func (g *gambler) longestTTL(phase int) (ttl int64) {
-	root := g.job.root
-	for i := root.Timeline.SetAt(root.Phases[phase].To - 1); g.Shared && i >= 0; i-- {
+func (rp *replayer) longestTTL(phase int) (ttl int64) {
+	root := rp.job.root
+	for i := root.Timeline.SetAt(root.Phases[phase].To - 1); rp.Shared && i >= 0; i-- {
 		ttl = max(ttl, root.Sets[i].TTL)
 	}
 	return ttl
 }
 
 // replay keeps each phase's score, until more break a limit there than are allowed to.
-func (g *gambler) replay(ctx context.Context, change retiming, scores []score) error {
-	if !change.suits(&g.drawn) {
+func (rp *replayer) replay(ctx context.Context, change retiming, scores []score) error {
+	if !change.suits(&rp.drawn) {
 		return nil
 	}
 	byTTL := map[int64][]*score{}
 	for k := range scores {
-		ttl := g.longestTTL(scores[k].Phase)
+		ttl := rp.longestTTL(scores[k].Phase)
 		byTTL[ttl] = append(byTTL[ttl], &scores[k])
 	}
 	for ttl, alike := range byTTL {
-		if err := g.replayAlike(ctx, change, ttl, alike); err != nil {
+		if err := rp.replayAlike(ctx, change, ttl, alike); err != nil {
 			return err
 		}
 	}
@@ -114,21 +114,21 @@ func (g *gambler) replay(ctx context.Context, change retiming, scores []score) e
 }
 
 // replayAlike does so for phases with one longestTTL.
-func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, open []*score) error {
-	records := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	records.drawn = g.standIn(g.drawn, ttl)
+func (rp *replayer) replayAlike(ctx context.Context, change retiming, ttl int64, open []*score) error {
+	records := shardRecords{job: rp.job, player: newPlayer(ctx, rp.scene)}
+	records.drawn = rp.standIn(rp.drawn, ttl)
 	own, err := records.fortune()
-	for n := int64(1); n <= g.replays && len(open) > 0 && err == nil; n++ {
+	for n := int64(1); n <= rp.replays && len(open) > 0 && err == nil; n++ {
 		var other fortune
 		t := retry{change, n}
-		records.player.Scene, records.drawn = g.retimed(t, g.in(t)), g.standIn(g.in(t), ttl)
+		records.player.Scene, records.drawn = rp.retimed(t, rp.in(t)), rp.standIn(rp.in(t), ttl)
 		other, err = records.fortune()
 		open = slices.DeleteFunc(open, func(s *score) bool {
-			frame, more := g.job.frames[s.Phase], new(judge.Tally)
-			other.addBeyond(own, more, frame, g.Users)
+			frame, more := rp.job.frames[s.Phase], new(judge.Tally)
+			other.addBeyond(own, more, frame, rp.Users)
 			limit := frame.BrokenWith(s.tally, more)
-			if limit != nil && s.Breaks == 0 && g.Users > g.drawn.Users && err == nil {
-				more, err = g.harmBelow(ctx, t, frame)
+			if limit != nil && s.Breaks == 0 && rp.Users > rp.drawn.Users && err == nil {
+				more, err = rp.harmBelow(ctx, t, frame)
 				limit, s.inquiries = frame.BrokenWith(s.tally, more), s.inquiries+1
 			}
 			if limit != nil {
@@ -140,10 +140,10 @@ func (g *gambler) replayAlike(ctx context.Context, change retiming, ttl int64, o
 	return err
 }
 
-// in returns the gambler as it is in a replay. No start sets the hour of a cache that does not validate, which waits
+// in returns the resolver as it is in a replay. No start sets the hour of a cache that does not validate, which waits
 // until it is asked.
-func (g *gambler) in(t retry) population.Resolver {
-	r := t.of(g.drawn)
+func (rp *replayer) in(t retry) population.Resolver {
+	r := t.of(rp.drawn)
 	for k := range r.Behaviours {
 		if b := &r.Behaviours[k]; b.Validation == population.Off && len(b.Mends) == 0 {
 			b.Born, b.Restarts = keyset.Always, population.Restarts{}
@@ -154,15 +154,15 @@ func (g *gambler) in(t retry) population.Resolver {
 }
 
 // standIn returns a resolver as it is played. A cache stands for its clients, so it must notice what it hands on.
-func (g *gambler) standIn(r population.Resolver, ttl int64) population.Resolver {
+func (rp *replayer) standIn(r population.Resolver, ttl int64) population.Resolver {
 	r.Behaviours = slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
-		if b := &r.Behaviours[k]; b.Validation == population.Off && g.Users > r.Users {
+		if b := &r.Behaviours[k]; b.Validation == population.Off && rp.Users > r.Users {
 			p := new(*b.Profile)
 			p.BogusTTL = p.CappedTTL(ttl) // It keeps a bad set as long as any other.
 			p.MayProbeWhenStatic = false  // That doubt would hide its luck, and its clients do not have it.
 			*b = population.Behaviour{
-				Profile: p, Updates: population.Manual, Anchors: g.job.root.OtherKey() - 1,
+				Profile: p, Updates: population.Manual, Anchors: rp.job.root.OtherKey() - 1,
 				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,
 				EDNS: b.EDNS, TCP: b.TCP, Fragments: b.Fragments, MTU: b.MTU, LossPPB: b.LossPPB,
 				Upstreams: b.Upstreams, Meets: b.Meets, Only: b.Only, Site: b.Site, ForwardFirst: b.ForwardFirst,
