@@ -2,17 +2,22 @@
 
 **Found by** rehearsing one plan twice on the real program, with a frozen or slow site as the home of 99.9% and of 0.1%. A resolver may ask either site, so none may validate in one run and fail in the other.
 
-**How it showed.** 20 of 300 random plans with a frozen site had such a resolver, and 33 of 115 with a slow one.
+**How it showed.** 20 of 300 random plans with a frozen site had such a resolver, and 33 of 115 with a slow one. The last four rows below showed only after the first two were fixed, or with clocks and narrow paths.
 
-| Who validated | Although | Cause |
-|---|---|---|
-| One whose home is behind | The other site had dropped the old ZSK, while data that needs it was still cached. That takes an overlap which `check` calls an error. | That was a rift only if the site had frozen before the roll. |
-| One whose home is sound, or a client of its | The other site's set had just expired. With that copy, it would have failed in that second, or handed on an expired set. | Of two valid replies the model keeps that of the home, until its next fetch. |
+**Cause.** Of two valid replies the model keeps that of the home. Several rules then went by that copy alone.
 
-**Fix.** A site is in a rift whenever it is behind at any time from a roll until it drops the old ZSK, for as long as its old data may be cached. And where a copy from a site that is behind may outlast its signatures, whoever could fail of that is `unknown` for one TTL. That is every client of a cache which may ask that site and another, and each resolver that would not go on to the other.
+| A resolver validated, although | Fix |
+|---|---|
+| The other site had dropped the old ZSK, while data that needs it was cached. Or that site's copy, with a longer TTL, would have outlasted its ZSK. Either takes an overlap which `check` calls an error. | A site is in a rift if it is behind at any time from a roll until it drops the old ZSK. So is any whose copy, served while the sites differ, can outlast its ZSK. |
+| The other site's set had just expired, in truth or by its own clock. With that copy it would have failed in that second, or handed on an expired set. | Whoever could fail of that is `unknown` until no such copy is left. That is every client of a cache which may ask both sites, and each resolver that would not go on to the other. |
+| The other site's set was too large for its path. | It gets that set, as it gets the least `max_reply` of any site. |
+| Its cache might hold that set, which differed only in its ZSKs. With `forward_first` it did so even if the keys differed. | Once a site may be well behind, a cache offers every set, and its client gets the one that is too large. |
+| Its cache might hold a bad set that a dnsmasq had passed on. It forgot that once the root served others. | It may hold that until its own copy expires. |
 
-**Not built.** Keeping the older of two valid replies would change the timers of every resolver while sites differ, and so each shortcut.
+A root whose sites are never frozen, and at most an hour apart, is affected only by the last fix, and by a hasty roll or signatures that run out just as its keys change.
 
-**Not covered.** The two replies may have different TTLs, or the hours of two runs may have drifted apart. The home then still moves the hour of a later fetch, and a small resolver keeps the hour that it has drawn. That left 1 of those 300 plans, and 2 of the 115.
+**Not built.** Always keeping the worst valid reply would be one rule. But no reply is the worst: one expires sooner, and another has the longer TTL or lacks a ZSK. It would also move timers that every shortcut relies on.
 
-**Test.** `TestNoResolverValidatesByItsHome`.
+**What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Two plans in 1,300 differed so: a fetch met a hasty roll, and a hold-down began a day later.
+
+**Tests.** `TestNoResolverValidatesByItsHome` and `TestNoResolverValidatesByItsHomesShorterTTL`.

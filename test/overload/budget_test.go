@@ -90,6 +90,31 @@ groups:
 	}
 }
 
+// So it is if the site to which it falls back is signed by a key that it lacks.
+func TestNoLackOfAKeyIsSureOfAForwarderWhoseCacheMayHaveRecovered(t *testing.T) {
+	var checkpoints strings.Builder
+	for hour := 348; hour < 400; hour += 6 {
+		fmt.Fprintf(&checkpoints, ", {id: c%d, at: %[1]dh}", hour)
+	}
+	c := populationtest.Case{Plan: `
+start: 2030-01-01
+end: 20d
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -60d}}
+sites:
+  - {name: a, share: 100%, changes: [{at: 1d, udp_per_second: 1}, {at: 1d18h, udp_per_second: 1000000}]}
+  - {name: z, share: 0%, frozen: [{from: 4d, for: 99d}]}
+steps: [{id: switch, at: 10d2h, sign: [K2]}` + checkpoints.String() + "]", Groups: `
+groups:
+  - {name: noisy, count: 40, users: 15000, software: dnsmasq, anchors: [other], offline: [{at: 2d, for: 100d}]}
+  - {name: isp, count: 8, software: dnsmasq, anchors: [K1], repair_after: 123h, restarts: [{at: 1d}]}
+  - {name: box, count: 8, software: dnsmasq, upstream: isp, forward_first: true, site: z, anchors: [K2]}`}
+	if len(compareWithCut(t, playAll(t, jobOf(t, c, 16)), 1)) == 0 {
+		t.Error("the play was not cut short")
+	}
+}
+
 // With other timers, each would have fetched again as soon as the limit was raised.
 func TestADropCanMoveARetryToWhenASiteChanges(t *testing.T) {
 	c := populationtest.Case{Plan: `

@@ -15,20 +15,34 @@ func TestNoResolverValidatesByItsHome(t *testing.T) {
 		hasty    = "max_ttl: 8d, zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 5d}"
 		careful  = "max_ttl: 3d, zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 9d}"
 		unrolled = "zsk: {algorithm: RSASHA256}"
-		lapses   = "frozen: [{from: 5d, for: 99d}]" // Its set expires on day 26.
-		clients  = "{name: isp, count: 1, software: unbound}, {name: box, count: 9, software: dnsmasq, upstream: isp}"
+		grows    = "zsk: {algorithm: RSASHA256, rolls: [27d], overlap: 7d}" // From day 20 to day 34.
+		shrinks  = "zsk: {algorithm: RSASHA256, rolls: [15d], overlap: 8d}"
+		spoilt   = unrolled + ", faults: [{from: 24d, for: 47h, kind: bad-signatures}]"
+		narrow   = "{name: g, count: 9, tcp: false, edns: 1100}"
+		cached   = "{name: isp, count: 1}, {name: box, count: 9, tcp: false, edns: 1100, upstream: isp"
+		fallback = cached + ", forward_first: true}"
+		fast     = "{name: g, count: 9, software: dnsmasq, clock_offset: 10d}"
+		relayed  = `{name: top, count: 1, software: dnsmasq}, {name: isp, count: 1, validation: 'off', upstream: top},
+			{name: box, count: 9, software: bind, upstream: isp}`
+		lapses  = "frozen: [{from: 5d, for: 99d}]" // Its set expires on day 26.
+		clients = "{name: isp, count: 1, software: unbound}, {name: box, count: 9, software: dnsmasq, upstream: isp}"
 	)
 	for name, c := range map[string]struct {
 		zone, site, groups string
 		validate           int64
 	}{
-		"it froze after a hasty roll":        {hasty, "frozen: [{from: 21d, for: 6d}]", "{name: g, count: 9}", 0},
-		"it is slow through a hasty roll":    {hasty, "propagation: 2d", "{name: g, count: 9}", 0},
-		"it froze after a careful roll":      {careful, "frozen: [{from: 21d, for: 9d}]", "{name: g, count: 9}", 9},
-		"it is slow through a careful roll":  {careful, "propagation: 2d", "{name: g, count: 9}", 9},
-		"its set expires":                    {unrolled, lapses, "{name: g, count: 9, software: dnsmasq}", 0},
-		"a program goes on to another site":  {unrolled, lapses, "{name: g, count: 9, software: unbound}", 9},
-		"a cache may hand on an expired set": {unrolled, lapses, clients, 1},
+		"it froze after a hasty roll":           {hasty, "frozen: [{from: 21d, for: 6d}]", "{name: g, count: 9}", 0},
+		"it is slow through a hasty roll":       {hasty, "propagation: 2d", "{name: g, count: 9}", 0},
+		"it froze after a careful roll":         {careful, "frozen: [{from: 21d, for: 9d}]", "{name: g, count: 9}", 9},
+		"it is slow through a careful roll":     {careful, "propagation: 2d", "{name: g, count: 9}", 9},
+		"the other's set is too large":          {grows, "frozen: [{from: 19d, for: 9d}]", narrow, 0},
+		"a cache may hold its larger set":       {shrinks, "propagation: 4d", cached + "}", 1},
+		"the root is no way round that":         {grows, "frozen: [{from: 19d, for: 9d}]", fallback, 1},
+		"a relay passed on the other's bad set": {spoilt, "propagation: 5d", relayed, 1},
+		"its set expires":                       {unrolled, lapses, "{name: g, count: 9, software: dnsmasq}", 0},
+		"it does so by a fast clock":            {unrolled, "frozen: [{from: 15d, for: 99d}]", fast, 0},
+		"a program goes on to another site":     {unrolled, lapses, "{name: g, count: 9, software: unbound}", 9},
+		"a cache may hand on an expired set":    {unrolled, lapses, clients, 1},
 	} {
 		for _, share := range []string{"99.9%", "0.1%"} {
 			p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
@@ -64,5 +78,22 @@ steps: [{id: soon, at: 22d30m}, {id: late, at: 22d2h}]`)))
 - {name: box, count: 9, software: dnsmasq, upstream: isp}`))), 1))
 	if soon, late := phases[1].Validates, phases[2].Validates; soon != 0 || late != 10 {
 		t.Errorf("%d validate within that hour, and %d after it", soon, late)
+	}
+}
+
+// The TTL grows while one site is frozen. A copy from the other then lasts past a hasty roll of the ZSK.
+func TestNoResolverValidatesByItsHomesShorterTTL(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2027-01-01
+end: 30d
+zone: {dnskey_ttl: 1h, signature_validity: 40d, resign_every: 10d,
+  zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 2h}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: 99.9%, frozen: [{from: 19d, for: 22h}]}, {name: b}]
+steps: [{id: longer, at: 19d12h, dnskey_ttl: 24h}, {id: look, at: 20d6h}]`)))
+	people := must.Have(population.Parse("people.yaml", []byte("groups: [{name: g, count: 9, software: dnsmasq}]")))
+	if got := run(t, newJob(t, p, people, 1))[2].Validates; got != 0 {
+		t.Errorf("%d validate", got)
 	}
 }

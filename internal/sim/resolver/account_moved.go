@@ -41,7 +41,7 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 	case cause == verdict.UpstreamDown,
 		cause == verdict.ValidationOff && r.behaviour.Validation != population.Permissive:
 		lasts = true
-	case cause.LacksKey():
+	case cause.LacksKey() && !u.fallsBack:
 		lasts = !r.World.GainsSigner(recent)
 	case cause == verdict.ClockError, byLapses.Has(cause) && r.lapses.beginBefore(span.To):
 		if u.cachesLag { // Each may keep a set for any part of a TTL, until the clock accepts it.

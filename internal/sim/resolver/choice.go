@@ -84,6 +84,7 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 		replies = append(replies, *got)
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
+	r.meetTooLarge(replies, now, got)
 	if r.carries(got, now) {
 		got.mayStayOnUDP = r.mayStayOnUDP(got, now)
 		return
@@ -93,6 +94,23 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 		if other := &replies[i]; r.worth(other, now) == unsound && r.carries(other, now) {
 			*got = *other
 			return
+		}
+	}
+}
+
+// sitesMayBeApart reports whether one may be well behind another by now.
+func (r *Resolver) sitesMayBeApart(now int64) bool {
+	return r.World.AnySlow() || r.reached(now, r.World.FirstFreeze)
+}
+
+// meetTooLarge then replaces a valid reply with any that the resolver's path holds up.
+func (r *Resolver) meetTooLarge(replies []reply, now int64, got *reply) {
+	if !r.narrow() || !r.sitesMayBeApart(now) || !r.usable(got) {
+		return
+	}
+	for i := range replies {
+		if !r.carries(&replies[i], now) && r.carries(got, now) {
+			*got = replies[i]
 		}
 	}
 }
@@ -125,6 +143,7 @@ func (r *Resolver) askUndecided(got *reply, offers *Offers, now int64) {
 		}
 	}
 	*got = r.choose(replies, 1, now)
+	r.meetTooLarge(replies, now, got)
 }
 
 // choose returns the worst reply that a fetch can end with, if it takes so many before it gives up (tries_when_bogus).
@@ -214,7 +233,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		return choice
 	}
 	// With the same keys, the older matters if it lacks the next ZSK, or if the cache does not notice when its RRSIGs
-	// expire. Before that, it does to a client whose clock is ahead, once a freeze may have left it older than usual.
+	// expire. Before that, it does to a client with a fast clock or a narrow path, once a site may be well behind.
 	switch oldest := &w.Sets[first]; {
 	case !r.atLeast(ZoneUntil, oldest, now, oldest.TTL):
 		return choice
@@ -222,7 +241,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		if !onlySound {
 			return choice
 		}
-	case r.reached(now, w.FirstFreeze):
+	case r.sitesMayBeApart(now):
 		return choice
 	}
 	return Offers{}

@@ -402,7 +402,10 @@ func (r *Resolver) followUpstreams(now int64) {
 	r.askUpstreams(now, &got)
 	if !r.Leaf && r.cache.held && got.set != root.NoSet && (len(r.Upstreams) > 1 || !got.choice.empty()) {
 		// Had it asked another cache, its copy would have expired at another time, so it may hold what any has now.
-		r.cache.choice = got.choice
+		if !got.passed { // A reply that was passed on has its whole TTL, whatever the root has served since.
+			r.cache.choice = Offers{}
+		}
+		r.cache.choice.addAll(r.World, &got.choice)
 		if len(r.Upstreams) > 1 && !got.passed && r.World.EraOf[got.set] != r.cache.era {
 			r.cache.choice.add(r.World, offerOf(cachedSet, got.set))
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
@@ -63,7 +64,8 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *root.World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.Worlds {
-		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries) == 0 && w.LastBadData == keyset.Always
+		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries(0)) == 0 && !w.MayDiffer() &&
+			w.LastBadData == keyset.Always
 		if keeperOf == nil || calm && w.Phases[len(w.Phases)-1].Stolen == 0 {
 			continue
 		}
@@ -109,14 +111,21 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 // addExpiries adds the doubts that come of a fetcher which may hold the copy of a site that is behind, whichever the
 // model gives it. A cache may hand that on after it has expired. Any other asks again just then.
 func (c *Account) addExpiries(w *root.World, f fetcher, way way) {
-	for _, e := range w.Expiries {
+	ahead := int64(0)
+	for stage := range f.stages {
+		ahead = max(ahead, stage.ClockOffset+draw.MulDiv(max(stage.ClockDriftPPB, 0), keyset.MaxPast, draw.Billion))
+	}
+	for _, e := range w.Expiries(ahead) {
 		if f.sites>>e.Site&1 == 0 || f.sites == 1<<e.Site {
 			continue
 		}
 		causes := verdict.SetOf(verdict.SignatureExpired)
+		if ahead > 0 {
+			causes |= verdict.SetOf(verdict.ClockError)
+		}
 		if f.cache {
 			causes |= verdict.SetOf(verdict.UpstreamFailing)
-		} else if s, _ := w.SitesAt(e.From, f.sites, 0); !mayEndUpAt(f.Behaviour, s.Expired, s.Up) {
+		} else if s, _ := w.SitesAt(e.From, f.sites, -ahead); !mayEndUpAt(f.Behaviour, s.Expired, s.Up) {
 			continue
 		}
 		c.untimed = append(c.untimed, untimedDoubt{Span: e.Span, causes: way.ofBogus(causes)})

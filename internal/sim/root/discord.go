@@ -53,24 +53,25 @@ func (w *World) findDiscord() []keyset.Span {
 }
 
 // findQuarrels picks those times of discord whose sets differ in their keys, or are not valid by every ordinary clock.
+// Where sites can be far apart, sets of different sizes count like the latter: a narrow path may hold up one of them.
 func (w *World) findQuarrels() {
 	for _, span := range w.Discord {
 		first := &w.Sets[w.Served[0].SetAt(span.From)]
-		alike, timely := true, true
+		alike, harmless := true, true
 		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
 		for site := range w.Served {
 			for _, s := range w.Served[site].Between(span.From, span.To-1) {
 				set := &w.Sets[s.Set]
 				alike = alike && set.SameKeys(first)
-				timely = timely && set.Inception <= max(s.From, span.From)-OrdinaryError &&
-					set.Expiration >= min(s.To, span.To)+OrdinaryError
+				harmless = harmless && set.Inception <= max(s.From, span.From)-OrdinaryError &&
+					set.Expiration >= min(s.To, span.To)+OrdinaryError && (!w.MayDiffer() || set.Bytes == first.Bytes)
 				lasting, vouchers = lasting&set.Published&^set.Revoked, append(vouchers, set.Signers)
 			}
 		}
-		if alike && timely {
+		if alike && harmless {
 			continue
 		}
-		if !timely {
+		if !harmless {
 			lasting = 0
 		}
 		for i := range vouchers {
@@ -95,15 +96,29 @@ type Expiry struct {
 	Site int
 }
 
+// Expiries lists them for a clock that may be so far ahead.
+func (w *World) Expiries(ahead int64) []Expiry {
+	if ahead == 0 || !w.MayDiffer() {
+		return w.expiries
+	}
+	return w.findExpiries(ahead)
+}
+
+// MayDiffer reports whether any site is ever well behind another.
+func (w *World) MayDiffer() bool { return w.AnySlow() || w.EverFrozen != 0 }
+
 // findExpiries lists those whose copy can be fetched in the time of this layout.
-func (w *World) findExpiries() (expiries []Expiry) {
+func (w *World) findExpiries(ahead int64) (expiries []Expiry) {
 	for site, served := range w.Served {
 		for _, s := range served.Stretches {
 			set := &w.Sets[s.Set]
-			last := min(s.To, set.Expiration+1, w.Lasts.To) - 1
-			if behind, _ := keyset.Within(w.Discord, last); behind && last >= max(s.From, w.Lasts.From) &&
-				last+set.TTL > set.Expiration {
-				expiries = append(expiries, Expiry{keyset.Span{From: set.Expiration + 1, To: last + set.TTL + 1}, site})
+			fetched, from := min(s.To, set.Expiration+1, w.Lasts.To), set.Expiration+1-ahead
+			last := min(fetched, from) - 1
+			if last+set.TTL < from || last < max(s.From, w.Lasts.From) {
+				continue
+			}
+			if behind, _ := keyset.Within(w.Discord, last); behind {
+				expiries = append(expiries, Expiry{keyset.Span{From: from, To: fetched + set.TTL}, site})
 			}
 		}
 	}

@@ -34,6 +34,12 @@ func (w *World) findRifts() {
 			set := &w.Sets[w.SetAt(site.Newest(frozen.From-1))]
 			add(frozen, set.ZoneUntil, set.TTL)
 		}
+		for _, differ := range w.Discord { // Its copy may outlast the others', even if it is not behind.
+			for _, s := range w.Served[i].Between(differ.From, differ.To-1) {
+				served := keyset.Span{From: max(s.From, differ.From), To: min(s.To, differ.To)}
+				add(served, w.Sets[s.Set].ZoneUntil, w.Sets[s.Set].TTL)
+			}
+		}
 		behind := site.Frozen
 		if site.Propagation > w.Fastest+HarmlessLag {
 			behind = []keyset.Span{{From: keyset.Always, To: keyset.Never}}
@@ -43,8 +49,8 @@ func (w *World) findRifts() {
 		}
 		for _, span := range behind { // The others may drop a ZSK sooner than it does, while its data still needs that.
 			for k := 1; k < len(w.Sets); k++ {
-				set := &w.Sets[k]
-				if set.ZoneSince > w.Sets[k-1].ZoneSince && span.To > set.ZoneSince && span.From <= site.Reaches(set.From) {
+				set, since := &w.Sets[k], w.Sets[k-1].ZoneSince
+				if set.ZoneSince > since && span.To > set.ZoneSince && span.From <= site.Reaches(set.From) {
 					add(keyset.Span{From: span.From, To: site.Receives(set.ZoneSince)}, set.From, w.DataTTL)
 				}
 			}

@@ -46,7 +46,7 @@ type World struct {
 	Vouchers [][]keyset.Keys
 	// OneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	OneSiteOut []keyset.Span
-	Expiries   []Expiry
+	expiries   []Expiry
 	rifts      []rift
 	relics     []relic
 	// LongestTTL is that of any key set.
@@ -138,10 +138,10 @@ func indexWorld(t *keyset.Timeline) *World {
 	w.Margins = w.findMargins()
 	w.Spare = w.Margins[len(w.Margins)/2].Seconds
 	w.Discord, w.OneSiteOut = w.findDiscord(), w.findOutages()
+	w.findRifts()
 	w.findQuarrels()
 	w.Ailing = w.findAiling()
 	w.Hazards = w.findHazards()
-	w.findRifts()
 	w.findRelics()
 	w.findRetractions()
 	w.signersGained = w.findSignersGained()
