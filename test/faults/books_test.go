@@ -29,5 +29,9 @@ func TestFacts(t *testing.T) {
 }
 
 func (b *bench) newBooks(cluster *rig.Cluster, seed uint64) *clients.Books {
-	return &clients.Books{Contests: b.newContests(cluster, seed)}
+	// From a region without a replica, a calm `amend --update` takes 33 round trips. Some try must be given as many.
+	const updateTrips = 36
+	books := &clients.Books{Contests: b.newContests(cluster, seed)}
+	books.Timeout += (updateTrips - rehearsalTrips) * b.roundTrip()
+	return books
 }

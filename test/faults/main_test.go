@@ -93,12 +93,14 @@ func absolute(t *testing.T, path string) string {
 	return path
 }
 
+// rehearsalTrips is how many round trips a rehearsal may take, from beside a replica.
+const rehearsalTrips = 12
+
 func (b *bench) roundTrip() time.Duration { return cmp.Or(*tripFlag, b.distance.RoundTrip) }
 
 func (b *bench) newSession(timeout time.Duration, members ...*clients.Member) *clients.Session {
-	const trips = 12 // which a rehearsal may take
 	now := time.Now()
-	timeout += trips * b.roundTrip()
+	timeout += rehearsalTrips * b.roundTrip()
 	return &clients.Session{
 		Binary: b.binary, Files: b.files, Members: members,
 		Prefix: fmt.Sprintf("t%d", now.Unix()), Timeout: timeout, Start: now,

@@ -55,12 +55,16 @@ func (b *bench) runSchedule(t *testing.T, cluster *rig.Cluster, seed uint64, dir
 
 // breakUntilTested breaks a cluster for -duration, and ends the load with rest. A record without an acknowledged step
 // would pass for want of work, so on a starved machine further schedules follow, and then the test fails.
+//
+// Near replicas need about a second for an election, a rehearsal and a step. With -round-trip, each second of the
+// further schedules is longer by the round trips that those take. See journal/schedules-at-a-distance.md.
 func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, rest func()) {
 	t.Helper()
 	defer rest()
-	const mostSchedules = 12
+	const mostSchedules, electionTrips, stepTrips = 12, 5, 7
+	stretch := 1.0
 	for n := range uint64(mostSchedules) {
-		storm, calm := context.WithTimeout(t.Context(), *durationFlag)
+		storm, calm := context.WithTimeout(t.Context(), time.Duration(stretch*float64(*durationFlag)))
 		tested := make(chan bool)
 		context.AfterFunc(storm, func() {
 			enough := hasStepped(load)
@@ -69,7 +73,7 @@ func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, re
 			}
 			tested <- enough
 		})
-		for _, event := range cluster.Break(storm, load.Seed+n<<32, load.Start) {
+		for _, event := range cluster.BreakStretched(storm, load.Seed+n<<32, load.Start, stretch) {
 			t.Log(event)
 		}
 		calm()
@@ -77,6 +81,7 @@ func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, re
 			return
 		}
 		t.Log("no step has been acknowledged yet")
+		stretch = 1 + (electionTrips+rehearsalTrips+stepTrips)*tripFlag.Seconds()
 	}
 	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
 }

@@ -25,15 +25,23 @@ func (e Event) String() string { return fmt.Sprintf("%7.3f s  %s %v", e.At.Secon
 // Break draws faults from the seed until ctx ends, and returns once all are undone. Faults overlap, but
 // take turns on a node. The seed fixes their kinds, times and lengths; who leads at the time, it cannot.
 func (c *Cluster) Break(ctx context.Context, seed uint64, start time.Time) []Event {
+	return c.BreakStretched(ctx, seed, start, 1)
+}
+
+// BreakStretched is Break with the same faults, and each gap and length multiplied by stretch.
+func (c *Cluster) BreakStretched(ctx context.Context, seed uint64, start time.Time, stretch float64) []Event {
 	diary := &diary{start: start}
 	var faults sync.WaitGroup
 	draw := func(stream uint64, kinds ...func(*episode)) {
 		random := rand.New(rand.NewPCG(seed, stream))
-		for clients.Sleep(ctx, between(random, 200*time.Millisecond, 1600*time.Millisecond)) {
+		between := func(low, high time.Duration) time.Duration {
+			return time.Duration(stretch * float64(int64(low)+random.Int64N(int64(high-low))))
+		}
+		for clients.Sleep(ctx, between(200*time.Millisecond, 1600*time.Millisecond)) {
 			e := &episode{
 				Cluster: c, diary: diary, ctx: ctx,
 				random: rand.New(rand.NewPCG(seed, random.Uint64())),
-				length: between(random, 100*time.Millisecond, 3*time.Second),
+				length: between(100*time.Millisecond, 3*time.Second),
 			}
 			fault := kinds[random.IntN(len(kinds))]
 			faults.Go(func() {
@@ -46,10 +54,6 @@ func (c *Cluster) Break(ctx context.Context, seed uint64, start time.Time) []Eve
 	faults.Go(func() { draw(1, (*episode).delayWrites) })
 	faults.Wait()
 	return diary.events
-}
-
-func between(random *rand.Rand, low, high time.Duration) time.Duration {
-	return low + time.Duration(random.Int64N(int64(high-low)))
 }
 
 type diary struct {
