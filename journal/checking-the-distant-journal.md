@@ -43,4 +43,4 @@ On a quiet machine, in three runs at each of 80, 200 and 600 ms, `report` added 
 
 So neither run passed as a whole, and it was never run on an idle machine. That the second was starved is likely, but was not shown. At that priority `TestSchedules -round-trip 80ms` had no step acknowledged with either seed, even while peers vouched.
 
-With the vouching reverted, `TestDistantReplicas` passed at all three distances, and one seed of `TestBooks` at 80 and 200 ms. At 600 ms that **failed**: its load had not ended within a `-patience` of five minutes, half of what the README gives. Nothing else was violated. `TestContests` was not run at a distance.
+With the vouching reverted, `TestDistantReplicas` passed at all three distances, and one seed of `TestBooks` at 80 and 200 ms. At 600 ms that **failed**: its load had not ended within a `-patience` of five minutes, half of what the README gives. Nothing else was violated. `TestContests` was not run at a distance. [Both were taken up later](schedules-at-a-distance.md).

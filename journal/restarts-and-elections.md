@@ -46,4 +46,4 @@ The simulation found two mistakes in that. A late message from the earlier boot 
 
 ## Open
 
-At 80 and 200 ms, seed 1 still has no step acknowledged. At 200 ms it had none even without any listening. At 600 ms the ideal has none. `TestSchedules` is unchanged, and fails there for want of work. `TestDistantReplicas` saves its steps before its schedule.
+At 80 and 200 ms, seed 1 still has no step acknowledged. At 200 ms it had none even without any listening. At 600 ms the ideal has none. `TestSchedules` failed there for want of work, until [its time was counted in round trips](schedules-at-a-distance.md). `TestDistantReplicas` saves its steps before its schedule.

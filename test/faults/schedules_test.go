@@ -116,7 +116,7 @@ func (b *bench) newLoad(cluster *rig.Cluster, seed uint64) *clients.Load {
 	load := &clients.Load{
 		Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed, Seeds: seedRange(1, 100),
 	}
-	load.Site = cluster.Site()
+	load.Site, load.Distant = cluster.Site(), b.roundTrip() > 0
 	return load
 }
 

@@ -27,6 +27,8 @@ type Load struct {
 	*Session
 	Seed  uint64   // of the clients' choices
 	Seeds []uint64 // of the rehearsals, in turn; a cluster computes nothing for one that it has had
+	// Distant has all runs audited at once, since each audit is a dozen round trips or more in a row.
+	Distant bool
 
 	rehearsals     atomic.Int64
 	race, rollover atomic.Pointer[race]

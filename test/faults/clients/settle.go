@@ -17,10 +17,8 @@ import (
 // its end and answer every question.
 func (l *Load) Settle(ctx context.Context) error {
 	auditor := l.Client("auditor", 0)
-	for _, run := range l.runNames() {
-		if err := auditor.Audit(ctx, run); err != nil {
-			return err
-		}
+	if err := l.auditRuns(ctx, auditor); err != nil {
+		return err
 	}
 	last := auditor.Command(ctx, l.newStudy("last"))
 	if last.Outcome != record.Done {
@@ -38,14 +36,22 @@ func (l *Load) Settle(ctx context.Context) error {
 	return errors.Join(auditor.Audit(ctx, last.Run, l.Files.Script.Last()), l.auditGuests(ctx), l.auditStudy(ctx))
 }
 
-// SettleFromAfar is Settle where round trips are long. It audits all runs at once, and asks no questions of the
-// last one, since a search takes hundreds of round trips.
-func (l *Load) SettleFromAfar(ctx context.Context) error {
-	auditor := l.Client("auditor", 0)
+func (l *Load) auditRuns(ctx context.Context, auditor Client) error {
 	var group errgroup.Group
+	if !l.Distant {
+		group.SetLimit(1)
+	}
 	for _, run := range l.runNames() {
 		group.Go(func() error { return auditor.Audit(ctx, run) })
 	}
+	return group.Wait()
+}
+
+// SettleFromAfar is Settle without the questions, since a search takes hundreds of round trips.
+func (l *Load) SettleFromAfar(ctx context.Context) error {
+	auditor := l.Client("auditor", 0)
+	var group errgroup.Group
+	group.Go(func() error { return l.auditRuns(ctx, auditor) })
 	group.Go(func() error {
 		last := auditor.Command(ctx, l.newStudy("last"))
 		if last.Outcome != record.Done {
