@@ -137,6 +137,7 @@ func (c *Core) yield(rival *peer) {
 	next, wait := c.raft.BasicStatus().GetTerm()+1, c.exchangeTicks()
 	if wait > 0 && rival.metIn < next {
 		rival.metIn, c.timer.yielding = next, true
+		wait += loyaltyTicks // A voter that it needs may have heard the leader late.
 		c.timer.due = max(c.timer.due, c.timer.silence+wait+canvassTicks+c.cfg.Random.IntN(electionTicks/2))
 	}
 }

@@ -129,3 +129,34 @@ func TestAFalseAlarmCostsNoLaterElection(t *testing.T) {
 		}
 	}
 }
+
+// A's last heartbeats reach one of the bare majority late, which stays loyal while the other two ask for pre-votes.
+// The one that has given way must not stand again just as that one begins to answer.
+func TestALateHeartbeatCostsNoElection(t *testing.T) {
+	testsize.Long(t)
+	for seed := range uint64(54) {
+		s := newTimedScript(t, "ABCDE")
+		s.run("ABCDE")
+		*s.random = *rand.New(rand.NewPCG(seed, 0))
+		s.way, s.takes["B"] = 2, 40
+		s.write("C")
+		for range 50 {
+			s.tick()
+		}
+		term, late := s.actors["A"].Status().Term, 8+int(seed/3)
+		s.ways = func(m replica.Message) []int {
+			if m.From == "A" && m.To == s.members[2+seed%3] {
+				return []int{late}
+			}
+			return []int{s.way}
+		}
+		s.tick()
+		s.down["A"] = true
+		for s.actors["B"].Status().Term == term || s.actors["B"].Status().Leader == "" {
+			s.tick()
+		}
+		if s.actors["B"].Status().Term != term+1 {
+			t.Errorf("with seed %d, term %d has become %+v", seed, term, s.actors["B"].Status())
+		}
+	}
+}
