@@ -56,32 +56,41 @@ func (b *bench) runSchedule(t *testing.T, cluster *rig.Cluster, seed uint64, dir
 // breakUntilTested breaks a cluster for -duration, and ends the load with rest. A record without an acknowledged step
 // would pass for want of work, so on a starved machine further schedules follow, and then the test fails.
 //
-// Near replicas need about a second for an election, a rehearsal and a step. With -round-trip, each second of the
-// further schedules is longer by the round trips that those take. See journal/schedules-at-a-distance.md.
+// With -round-trip, the same schedules first come again with their faults further apart, which is a weaker demand for
+// progress. One at full pace then meets the acknowledged step. See journal/schedules-at-a-distance.md.
 func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, rest func()) {
 	t.Helper()
 	defer rest()
-	const mostSchedules, electionTrips, stepTrips = 12, 5, 7
-	stretch := 1.0
-	for n := range uint64(mostSchedules) {
+	const mostSchedules, tripsPerSecond = 12, 24
+	// schedule reports whether a step had been acknowledged when its faults ended, and then calls onceTested.
+	schedule := func(n uint64, stretch float64, onceTested func()) bool {
 		storm, calm := context.WithTimeout(t.Context(), time.Duration(stretch*float64(*durationFlag)))
+		defer calm()
 		tested := make(chan bool)
 		context.AfterFunc(storm, func() {
 			enough := hasStepped(load)
 			if enough {
-				rest()
+				onceTested()
+			} else {
+				t.Log("no step has been acknowledged yet")
 			}
 			tested <- enough
 		})
 		for _, event := range cluster.BreakStretched(storm, load.Seed+n<<32, load.Start, stretch) {
 			t.Log(event)
 		}
-		calm()
-		if <-tested {
+		return <-tested
+	}
+	for n := range uint64(mostSchedules) {
+		if schedule(n, 1, rest) {
 			return
 		}
-		t.Log("no step has been acknowledged yet")
-		stretch = 1 + (electionTrips+rehearsalTrips+stepTrips)*tripFlag.Seconds()
+	}
+	for n := uint64(0); n < mostSchedules && *tripFlag > 0; n++ {
+		if schedule(n, 1+tripsPerSecond*tripFlag.Seconds(), func() {}) {
+			schedule(mostSchedules, 1, rest)
+			return
+		}
 	}
 	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
 }
