@@ -21,12 +21,12 @@ type Load struct {
 	WhenNeeded *Moment `json:"when_needed,omitempty"`
 	// Threshold is the load that makes a burst at the phase's start. It is at most the capacity.
 	Threshold int64 `json:"threshold"`
-	// Peak is the queries offered in the busiest second. PeakExact is set if that is part of a
-	// burst, and not a mean over hours.
+	// Peak is the queries offered in the busiest second. PeakExact is set if all of them were counted.
+	// Otherwise it is an estimate: of that second if there is Busiest, or else perhaps only a mean over hours.
 	Peak      int64     `json:"peak"`
 	PeakAt    time.Time `json:"peak_at"`
 	PeakExact bool      `json:"peak_exact"`
-	// Busiest holds the queries offered in each second from BusiestFrom: the part of a burst around an exact peak.
+	// Busiest holds the queries offered in each second from BusiestFrom: the part of a burst around the peak.
 	Busiest     []int64   `json:"busiest,omitempty"`
 	BusiestFrom time.Time `json:"busiest_from,omitzero"`
 	// Bursts lists the worst waves of load, in order of time. MoreBursts sums up the others.

@@ -49,8 +49,8 @@ func (v reportView) load(phase report.Phase) {
 		"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded",
 	}, rows)
 	v.line(faint("  Needed should have dropped nothing, had every site had enough. Each TCP query is a fallback."))
-	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return isMean(s.UDP) || isMean(s.TCP) }) {
-		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
+	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return isEstimate(s.UDP) || isEstimate(s.TCP) }) {
+		v.line(faint("  ~ is an estimate, and may be too low. Outside a burst it can be a mean rate."))
 	}
 	changes := func(s report.Site) bool { return s.UDP.WhenNeeded != nil || s.TCP.WhenNeeded != nil }
 	if slices.ContainsFunc(phase.Sites, changes) {
@@ -143,16 +143,17 @@ func (v reportView) bursts(site report.Site) {
 	}
 }
 
-func isMean(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }
+func isEstimate(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }
 
 func peakCell(load report.Load) any {
-	switch {
-	case isMean(load):
-		return "~" + display.Count(load.Peak)
-	case load.Dropped > 0:
-		return bad(display.Count(load.Peak))
+	peak := display.Count(load.Peak)
+	if isEstimate(load) {
+		peak = "~" + peak
 	}
-	return load.Peak
+	if load.Dropped > 0 {
+		return bad(peak)
+	}
+	return peak
 }
 
 func capacityCell(capacity *int64) any {

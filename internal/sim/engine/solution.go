@@ -47,6 +47,9 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 	p.Sites = p.Sites[:min(len(p.Sites), schedule.SitesIn(phase))]
 	if s.Until < schedule.Phases[phase].To {
 		p.PlayedUntil = schedule.Time(s.Until)
+		for i := range p.Sites { // A busier second may have come since.
+			p.Sites[i].UDP.PeakExact, p.Sites[i].TCP.PeakExact = false, false
+		}
 		if p.Decision == report.Go {
 			p.Decision = report.Undecided
 		}

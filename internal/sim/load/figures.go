@@ -79,7 +79,7 @@ func (g *Gauge) read(number int, transport keyset.Transport) report.Load {
 	m, phase := g.Meters[1+number][transport], g.schedule.Phases[number].Span
 	l := report.Load{
 		Threshold: m.Threshold.Whole(), Peak: m.Peak.Whole(), PeakAt: g.schedule.Time(max(m.PeakAt, phase.From)),
-		PeakExact:         g.grain == 1 || m.PeakReadings != nil,
+		PeakExact:         g.grain == 1,
 		OverloadedSeconds: m.Overloaded, Sustained: total{Parts: m.Sustained}.rounded(), SaturatedSeconds: m.Saturated,
 		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
 	}
@@ -92,7 +92,7 @@ func (g *Gauge) read(number int, transport keyset.Transport) report.Load {
 		served[i] = l.Daily[i] - day.Dropped.rounded()
 		l.Offered, l.Dropped = l.Offered+l.Daily[i], l.Dropped+day.Dropped.rounded()
 	}
-	if !l.PeakExact && len(m.Days) > 0 { // The busiest second of a sample is then only noise.
+	if !l.PeakExact && m.PeakReadings == nil && len(m.Days) > 0 { // Outside a burst, a sample's peak is only noise.
 		l.Peak = max(l.Sustained, (slices.Max(l.Daily)-1)/min(phase.To-phase.From, input.Day)+min(l.Offered, 1))
 	}
 	if l.Dropped > 0 {

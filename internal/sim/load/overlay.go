@@ -26,7 +26,6 @@ func Overlay(counted, played report.Load, mostServed func(day int) int64) report
 		l = counted
 	case counted.WhenNeeded != nil: // It dropped queries at another time, when it had less.
 		l.Peak, l.PeakAt = counted.Peak, counted.PeakAt
-		l.PeakExact = counted.PeakExact
 		l.Busiest, l.BusiestFrom = counted.Busiest, counted.BusiestFrom
 	}
 	l.WhenNeeded = counted.WhenNeeded
@@ -45,6 +44,8 @@ func Overlay(counted, played report.Load, mostServed func(day int) int64) report
 		}
 		l.Offered, l.Peak = l.Offered+l.Daily[day], max(l.Peak, (l.Daily[day]+input.Day-1)/input.Day)
 	}
+	// The census lacks the retries, and the play all seconds without drops.
+	l.PeakExact = played.OverloadedSeconds > 0 && l.Peak == played.Peak
 	l.Sustained = max(l.Sustained, min(counted.Sustained, l.Peak))
 	return l
 }
