@@ -14,6 +14,6 @@ Found by: [a reading of the manual](../manual.md#ten-questions), which followed 
 
 **Rejected.** Keeping the old rule for a missing file: an Unbound without its `root.key` gives the same cells with an unknown setting as without one. Dropping the exception for the state too: `--set updates=automatic`, which the row's own note advises, would no longer settle it.
 
-**Not changed.** An update still replaces a registered row of its date, as for every field. If that makes a `go`, it is a turn and needs a reason.
+**Later.** [Two more ways](a-copy-cleared-a-doubt-in-two-more-ways.md) showed when the fix was tried again.
 
 **Tests.** `TestACopyOfTheSameDateAnswersNoDoubtButAMissingState`, `TestWithholdingTheStateOfAnUnreadCopyClearsNoTime`.

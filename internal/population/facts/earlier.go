@@ -71,6 +71,7 @@ func (d *derivation) formerForwarders() (last []earlierValue) {
 		return nil
 	}
 	events := slices.DeleteFunc(d.datesOf(value.Updates), func(e event) bool { return e.Source == Signal })
+	events = d.withAssumedAnswer(events)
 	for i := 1; i < len(events); i++ {
 		was, is := events[i-1], events[i]
 		names := func(f Fact) bool {
@@ -171,7 +172,7 @@ func (d *derivation) earlierEntry(e earlierValue, position int) string {
 // earlierValues returns those of one setting.
 func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	var was, own event
-	events := d.withLiftedDoubts(d.datesOf(field))
+	events := d.withAssumedAnswer(d.withLiftedDoubts(d.datesOf(field)))
 	if field == value.Software {
 		events = d.withUndatedProgram(events)
 	}
@@ -215,6 +216,28 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 		was = event{is.Fact, max(is.at, was.at)}
 	}
 	return values
+}
+
+// withAssumedAnswer follows a last doubt with the next date on which a copy is assumed to follow RFC 5011.
+// That ends the doubt no sooner than a copy with its state would.
+func (d *derivation) withAssumedAnswer(events []event) []event {
+	if len(events) == 0 || events[len(events)-1].isDefinite() {
+		return events
+	}
+	doubt, next := events[len(events)-1].at, noDate
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == value.Updates && f.Value == "" && f.isCopied() && f.isDated() {
+			for _, r := range f.Dates.appendRuns(nil) {
+				if at := max(r.first, min(r.last, doubt+day)); at > doubt && (next == noDate || at < next) {
+					next = at
+				}
+			}
+		}
+	}
+	if next == noDate {
+		return events
+	}
+	return append(events, event{&Fact{Field: value.Updates, Source: Configuration, Value: automatic}, next})
 }
 
 // withoutForwarder returns how a resolver with fixed anchors updates, if a fact is opaque only for its forwarder.

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 )
 
 func TestACopyOfTheSameDateAnswersNoDoubtButAMissingState(t *testing.T) {
@@ -57,6 +60,47 @@ func TestWithholdingTheStateOfAnUnreadCopyClearsNoTime(t *testing.T) {
 		pop := after(t, unbound, copied+"files,60d,automatic,K1 K2", copied+unread, copied+"files,120d,automatic,K1 K2")
 		if got := verdicts(t, pop); got != "unknown validates" {
 			t.Errorf("with %s it %s", unread, got)
+		}
+	}
+}
+
+func TestACopyThatTakesThePlaceOfARegisteredOneIsNotRoutine(t *testing.T) {
+	t.Parallel()
+	const (
+		copied     = "id,stated,source,observed_at,updates,validation,learned,candidates\na,none,"
+		stuck      = `"[{updates: automatic, observed_at: null}, {updates: manual}]"`
+		understood = copied + "files,30d,automatic,enforcing,K1 K2@11d,"
+	)
+	for registered, isRoutine := range map[string]bool{
+		copied + "files,30d,opaque,enforcing,K1 K2@11d,":        false,
+		copied + "configuration,30d,opaque,enforcing,,":         false,
+		copied + "files,30d,automatic,permissive,K1 K2@11d,":    false,
+		copied + "files,29d,opaque,permissive,K1 K2@11d,":       true,
+		copied + "configuration,30d,opaque,enforcing,," + stuck: true,
+		copied + "operator,30d,opaque,,,":                       true,
+		understood:                                              true,
+	} {
+		was, is := after(t, registered), after(t, registered, understood)
+		if got := must.Have(population.Compare(t.Context(), bind(was), bind(is))); (len(got.NotRoutine) == 0) != isRoutine {
+			t.Errorf("after %q, what is not routine is %v", strings.TrimPrefix(registered, copied), got.NotRoutine)
+		}
+	}
+}
+
+func TestWithholdingTheStateOfALaterCopyClearsNoTime(t *testing.T) {
+	t.Parallel()
+	const (
+		copied   = "id,source,observed_at,learned,updates,candidates\na,files,60d,K1 K2,"
+		forwards = "id,source,observed_at,updates,candidates\na,configuration,60d,opaque," +
+			`"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
+		stateless = "id,source,anchors,assumed,observed_at\na,configuration,K1 K2,updates,"
+	)
+	for _, doubt := range [][]string{{copied + "automatic,", copied + "opaque,"}, {forwards}} {
+		for first, want := range map[string]string{"110d": "unknown validates", "70d": healthy} {
+			pop := after(t, unbound, slices.Concat(doubt, []string{stateless + first, stateless + "250d"})...)
+			if got := verdicts(t, pop); got != want {
+				t.Errorf("after %q and a copy at %s it %s, as\n%s", doubt, first, got, written(t, pop))
+			}
 		}
 	}
 }

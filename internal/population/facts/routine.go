@@ -49,6 +49,8 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
+		case slices.ContainsFunc(after, f.displaces):
+			fields |= f.bit()
 		case f.isObserved(after, w.markedDates(&f, was, is)):
 			observed = append(observed, f)
 		default:
@@ -97,6 +99,16 @@ func (f *Fact) bit() value.FieldSet {
 	}
 	return 1 << f.setting() &^ labels
 }
+
+// displaces reports whether a copy of a host's files takes a setting from a registered copy of the same date.
+// Between two updates both values would count, so this is a retraction.
+func (f *Fact) displaces(own Fact) bool {
+	return own.Turn == turnRegistered && f.Turn == 0 && own.Field == f.Field && !f.isLook() &&
+		f.Field != value.Assumed && own.Value != "" && f.Value != "" && (own.Value != f.Value || own.With != f.With) &&
+		own.isCopied() && f.isCopied() && !own.lacksOnlyState() && own.Dates.sharedWith(f.Dates) != ""
+}
+
+func (f *Fact) isCopied() bool { return f.Source == Files || f.Source == Configuration }
 
 func (f *Fact) isDated() bool { return f.Dates != "" && !f.isUndated() }
 
@@ -164,7 +176,7 @@ func (f *Fact) isObserved(all []Fact, marked Dates) bool {
 		return true
 	case !isMarked:
 		return f.isLook() && f.Source != Signal
-	case f.Source == Files || f.Source == Configuration:
+	case f.isCopied():
 		return f.Field == fieldOwnTCP || f.bit()&seenInFiles != 0
 	}
 	isCaptured := f.Source == Signal && slices.ContainsFunc(all, func(o Fact) bool { return o.Field == fieldTraffic })

@@ -67,7 +67,7 @@ func (d *derivation) outranksDrawn(stated *Fact) bool {
 // isUnread reports whether the host's files were not understood. No signal settles that.
 func (d *derivation) isUnread() bool {
 	f := d.latest[value.Updates]
-	return f != nil && (f.Source == Files || f.Source == Configuration)
+	return f != nil && f.isCopied()
 }
 
 // mayStillBeStuck reports whether a copy without a state follows a state that was, or may have been, stuck.
