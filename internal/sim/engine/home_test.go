@@ -97,3 +97,26 @@ steps: [{id: longer, at: 19d12h, dnskey_ttl: 24h}, {id: look, at: 20d6h}]`)))
 		t.Errorf("%d validate", got)
 	}
 }
+
+// The frozen site's set expires on day 26. Some caches go on taking it for a day, long after its TTL.
+func TestNoClientValidatesByTheHomeOfACacheThatTakesAnExpiredSet(t *testing.T) {
+	for cache, validate := range map[string]int64{
+		"software: unbound": 1, "software: bind, updates: manual, clock_offset: -1d": 1, "software: bind": 10,
+	} {
+		for _, share := range []string{"99.9%", "0.1%"} {
+			p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 29d
+zone: {dnskey_ttl: 1h, signature_validity: 26d, inception_offset: 2d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: %s, frozen: [{from: 5d, for: 99d}]}, {name: b}]
+steps: [{id: soon, at: 26d6h}, {id: late, at: 27d6h}]`, share)))
+			phases := run(t, newJob(t, p, must.Have(population.Parse("people.yaml", fmt.Appendf(nil,
+				"groups: [{name: isp, count: 1, %s}, {name: box, count: 9, software: knot, upstream: isp}]", cache))), 1))
+			if soon, late := phases[1].Validates, phases[2].Validates; soon != validate || late != 10 {
+				t.Errorf("behind {%s} and with a share of %s, %d validate in that day and %d after it", cache, share, soon, late)
+			}
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *root.World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.Worlds {
-		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries(0)) == 0 && !w.MayDiffer() &&
+		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries(0, 0)) == 0 && !w.MayDiffer() &&
 			w.LastBadData == keyset.Always
 		if keeperOf == nil || calm && w.Phases[len(w.Phases)-1].Stolen == 0 {
 			continue
@@ -111,11 +111,15 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 // addExpiries adds the doubts that come of a fetcher which may hold the copy of a site that is behind, whichever the
 // model gives it. A cache may hand that on after it has expired. Any other asks again just then.
 func (c *Account) addExpiries(w *root.World, f fetcher, way way) {
-	ahead := int64(0)
+	var ahead, late int64
 	for stage := range f.stages {
 		ahead = max(ahead, stage.ClockOffset+draw.MulDiv(max(stage.ClockDriftPPB, 0), keyset.MaxPast, draw.Billion))
+		if _, skew := stage.Profile.Skew(w.Validity); f.cache { // It may also fetch one that only its clients reject.
+			slow := draw.MulDiv(max(-stage.ClockDriftPPB, 0), keyset.MaxPast, draw.Billion)
+			late = max(late, skew-stage.ClockOffset+slow)
+		}
 	}
-	for _, e := range w.Expiries(ahead) {
+	for _, e := range w.Expiries(ahead, late) {
 		if f.sites>>e.Site&1 == 0 || f.sites == 1<<e.Site {
 			continue
 		}

@@ -96,28 +96,28 @@ type Expiry struct {
 	Site int
 }
 
-// Expiries lists them for a clock that may be so far ahead.
-func (w *World) Expiries(ahead int64) []Expiry {
-	if ahead == 0 || !w.MayDiffer() {
+// Expiries lists them for a clock that may be so far ahead, and a fetcher that may take a set so late after its expiry.
+func (w *World) Expiries(ahead, late int64) []Expiry {
+	if ahead+late == 0 || !w.MayDiffer() {
 		return w.expiries
 	}
-	return w.findExpiries(ahead)
+	return w.findExpiries(ahead, late)
 }
 
 // MayDiffer reports whether any site is ever well behind another.
 func (w *World) MayDiffer() bool { return w.AnySlow() || w.EverFrozen != 0 }
 
 // findExpiries lists those whose copy can be fetched in the time of this layout.
-func (w *World) findExpiries(ahead int64) (expiries []Expiry) {
+func (w *World) findExpiries(ahead, late int64) (expiries []Expiry) {
 	for site, served := range w.Served {
 		for _, s := range served.Stretches {
 			set := &w.Sets[s.Set]
-			fetched, from := min(s.To, set.Expiration+1, w.Lasts.To), set.Expiration+1-ahead
-			last := min(fetched, from) - 1
-			if last+set.TTL < from || last < max(s.From, w.Lasts.From) {
+			fetched, from := min(s.To, set.Expiration+1+late, w.Lasts.To), set.Expiration+1-ahead
+			first := max(min(fetched, from)-1, s.From, w.Lasts.From)
+			if first >= fetched || first+set.TTL < from || first >= from+late {
 				continue
 			}
-			if behind, _ := keyset.Within(w.Discord, last); behind {
+			if behind, next := keyset.Within(w.Discord, first); behind || next < min(fetched, from+late) {
 				expiries = append(expiries, Expiry{keyset.Span{From: from, To: fetched + set.TTL}, site})
 			}
 		}

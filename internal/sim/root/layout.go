@@ -18,7 +18,7 @@ func NewWorld(t *keyset.Timeline) *World {
 		own.Sites = layout.Sites
 		all[i] = indexWorld(&own)
 		all[i].Worlds, all[i].Lasts = all, layout.Span
-		all[i].LastBadData, all[i].expiries = keyset.Always, all[i].findExpiries(0)
+		all[i].LastBadData, all[i].expiries = keyset.Always, all[i].findExpiries(0, 0)
 		if i > 0 {
 			all[i].succeed(all[i-1])
 		}
