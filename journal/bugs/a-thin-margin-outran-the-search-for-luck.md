@@ -25,7 +25,7 @@ Both are now exposed.
 - `undecided` for any thin margin needs no pass, but leaves no `go` at 0%.
 - A resolver that coasts from start to end is proved to be free of luck. But whether it coasts goes by the plan's future and the automaton's room.
 
-**Cost.** `halvard` under a limit of 2% stays a `go`, for 296 core-seconds against 295, side by side on a crowded machine.
+**Cost.** `halvard` under a limit of 2% stays a `go`, for 296 core-seconds against 295, side by side on a crowded machine. Without its capacities it takes 26. With limits that leave a margin of 100,000 or 20,000 of its 186 million users it is a `go` for 33 and 51, and at 2,000 it is `undecided` for 36. Those are single runs.
 
 **What is left.** After a fault, an outage or a hasty change, everybody is exposed. So a population of over 2,048 is then no `go` under a margin of less than one resolver's users, even if nobody could fail.
 
