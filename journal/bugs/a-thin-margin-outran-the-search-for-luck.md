@@ -10,12 +10,15 @@
 
 Being exposed now decides a phase, where it only cost time. So the rule spares two more kinds, without which hardly any large population could be a `go` at 0%: a clock that accepts every copy, and an install that is not within two TTLs of a change of keys.
 
-**Checking that rule** against the replays themselves found two holes that it had had before. One of 1,500 random inputs had the second. The first was a wrong guess at that, and real all the same.
+**Checking that rule** against the replays themselves, on 5,700 random inputs, found five holes that it had had before. None was in the two new kinds.
 
-- A resolver that was seen without the signer shortly before a phase ended could last through it on its copy. Twelve seeds gave six `go` and six `no-go`.
-- One whose owner had repaired it just before the start had failed in no record, though at most other hours it would have.
-
-Both are now exposed.
+| Who was spared | What another hour did | Now |
+|---|---|---|
+| One that was seen without the signer | Its copy ran out before the phase did, or before it was seen with the key again. Twelve seeds gave six `go` and six `no-go`. | It is exposed. |
+| One whose owner had repaired it just before the start | Its failure lasted into the plan. | All with `repair_after` are, if a run has a past. |
+| A forwarder, where signatures end before a copy does | Its cache handed on an expired set. | It is exposed. |
+| Anybody, while a site had no capacity and nobody happened to ask it | It asked that site. | The root is unsteady. |
+| Anybody, where a step revokes the only signer | It failed for 15 minutes, among sites with different delays. | The root is unsteady. |
 
 **Random inputs.** One or three small resolvers had a random life, beside 2 or 300 large ones, with or without a cache, on 16 seeds. Of 163 such inputs, 23 had both a `go` and a `no-go`. None has now, and the 43 that were a `go` on every seed still are.
 

@@ -15,7 +15,7 @@ import (
 // look. Only a count of everybody can tell, so for a sample it is the origin.
 func FirstStrain(ctx context.Context, sheets Sheets) (int64, error) {
 	s := sheets.Schedule
-	if !Everybody(sheets.Resolvers) || s.RefusedInThePast() {
+	if !Everybody(sheets.Resolvers) || s.RefusesBefore(s.FirstLottery()) {
 		return s.Origin, nil
 	}
 	firsts, err := eachLedger(ctx, sheets, true, func(l *ledger) int64 { return l.firstStrain(ctx) })

@@ -47,7 +47,7 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	switch {
 	case err != nil:
 	// The census's root has always answered, so it lacks the retries of those who were refused in the past.
-	case j.schedule.RefusedInThePast(), j.budget == PlayAll && slices.Contains(c.Exact, false):
+	case j.schedule.RefusesBefore(j.schedule.FirstLottery()), j.budget == PlayAll && slices.Contains(c.Exact, false):
 		clear(c.Unsure)
 		for i := range c.ShortFrom {
 			span := j.schedule.SpanOf(i - 1)

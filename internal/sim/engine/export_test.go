@@ -40,7 +40,7 @@ func (j *Job) HarmedThoughSpared(ctx context.Context, hours int64) (spared int, 
 		s.drawn = rp.drawn
 		own, until := must.Have(s.fortune()), int64(0)
 		for phase, span := range j.root.Phases {
-			if !j.root.IsUnsteadyBefore(span.To) && !s.isEventful(phase) {
+			if !j.isUnsteadyBy(phase) && !s.isEventful(phase) {
 				until = span.To
 			}
 		}

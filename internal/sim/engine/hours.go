@@ -50,8 +50,7 @@ func (j *Job) newLuckCheck(
 	played []*playedPhase, first int, phases []report.Phase, tallies []*judge.Tally,
 ) (lc luckCheck) {
 	for k, p := range phases {
-		unsteady := j.root.IsUnsteadyBefore(j.root.Phases[first+k].To) ||
-			slices.ContainsFunc(played[:first+k+1], (*playedPhase).dropped)
+		unsteady := j.isUnsteadyBy(first+k) || slices.ContainsFunc(played[:first+k+1], (*playedPhase).dropped)
 		if p.Decision != report.Go {
 			continue
 		}
@@ -62,6 +61,12 @@ func (j *Job) newLuckCheck(
 		lc.Claims = append(lc.Claims, claim{first + k, room, tallies[k], !unsteady})
 	}
 	return lc
+}
+
+// isUnsteadyBy reports whether the plan is by a phase's end. A site without capacity counts, even if nobody asked it.
+func (j *Job) isUnsteadyBy(phase int) bool {
+	end := j.root.Phases[phase].To
+	return j.root.IsUnsteadyBefore(end) || j.schedule.RefusesBefore(end)
 }
 
 // atStake returns the claims that the luck of so many users could refute.

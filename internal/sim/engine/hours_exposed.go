@@ -143,18 +143,15 @@ func (s *summons) cachesOf(j *Job, r *population.Resolver, index int, b claim) [
 }
 
 // isEventful reports whether, by the end of a phase, an hour could matter to the resolver just played even under a
-// steady root. None can if it has not failed nor lived on its copy alone, no hold-down has ended near a takeover,
-// and it and its caches are quiet.
+// steady root. None can if it has not failed, no hold-down has ended near a takeover, and it and its caches are quiet.
 func (s *shardRecords) isEventful(phase int) bool {
 	own, end := s.accounts[:len(s.drawn.Behaviours)], s.job.root.Phases[phase].To
 	for k := range own {
 		if slices.ContainsFunc(own[k].Failures, func(f verdict.Failure) bool { return f.From < end }) {
 			return true
 		}
-		for before, p := range s.job.root.Phases[:phase+1] {
-			lacksSigner := s.drawn.Behaviours[k].Validation != population.Off &&
-				own[k].Records[before].Trusts&s.job.root.SignedAt(p.To-1).Signers == 0
-			if lacksSigner || before < phase && own[k].Keeps(before).Tight {
+		for before := range phase {
+			if own[k].Keeps(before).Tight {
 				return true
 			}
 		}
@@ -168,11 +165,34 @@ func (s *shardRecords) isEventful(phase int) bool {
 func (j *Job) isQuiet(b *population.Behaviour, end int64) bool {
 	runs := b.Born == keyset.Always && (len(b.Outages) == 0 || b.Outages[0].From >= end)
 	drift := draw.MulDiv(max(b.ClockDriftPPB, -b.ClockDriftPPB), max(end, -j.root.Origin), draw.Billion)
-	onTime := b.ClockOffset == 0 && b.ClockDriftPPB == 0 ||
-		b.ClockSetAfter == 0 && j.root.ToleratesClocks(max(b.ClockOffset, -b.ClockOffset)+drift, end)
+	off := max(b.ClockOffset, -b.ClockOffset) + drift
+	// A cache may hand on an expired copy, but no other reaches a resolver whose clock is right.
+	onTime := b.ClockOffset == 0 && b.ClockDriftPPB == 0 && len(b.Upstreams) == 0 ||
+		(b.ClockSetAfter == 0 || b.ClockOffset == 0) && j.root.ToleratesClocks(off, end)
 	inChange := func(i population.Install) bool { return i.At < end && j.root.IsChanging(i.At) }
 	untouched := (len(b.Mends) == 0 || b.Mends[0].At >= end) && b.AnchorRefresh == population.AnchorRefresh{} &&
 		!slices.ContainsFunc(b.Installs, inChange)
 	unrepaired := b.RepairAfter == 0 || j.root.Origin == 0 // No record shows a failure before the start.
-	return runs && onTime && untouched && unrepaired && b.LossPPB == 0 && b.State == population.Kept
+	return runs && onTime && untouched && unrepaired && b.LossPPB == 0 && b.State == population.Kept &&
+		!j.wasSeenWithoutSigner(b, end)
+}
+
+// wasSeenWithoutSigner reports whether it may so have lived on its copy alone, before a moment.
+func (j *Job) wasSeenWithoutSigner(b *population.Behaviour, end int64) bool {
+	for i := 0; i <= len(b.SeenBefore) && b.Validation != population.Off; i++ {
+		seen := b.Observation(i)
+		keys := seen.Anchors
+		if seen.HasLearned && probes(b) {
+			keys = 0
+			for _, learned := range seen.Learned {
+				if learned.PendingSince == keyset.Always {
+					keys |= learned.Key
+				}
+			}
+		}
+		if (seen.Observed || seen.HasLearned) && seen.At < end && keys&j.root.SignedAt(seen.At).Signers == 0 {
+			return true
+		}
+	}
+	return false
 }

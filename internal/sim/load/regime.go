@@ -153,11 +153,10 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 // FirstLottery returns when a site may first drop a query by lot. A capacity holds in all the time that is simulated.
 func (s *Schedule) FirstLottery() int64 { return s.Origin }
 
-// RefusedInThePast reports whether any lane has had no capacity at all before the FirstLottery.
-func (s *Schedule) RefusedInThePast() bool {
+// RefusesBefore reports whether any lane has no capacity at all before a second.
+func (s *Schedule) RefusesBefore(second int64) bool {
 	return slices.ContainsFunc(s.regimes, func(g Regime) bool {
-		return g.From < s.FirstLottery() &&
-			slices.ContainsFunc(g.Sites, func(site Site) bool { return site.Refuses != 0 })
+		return g.From < second && slices.ContainsFunc(g.Sites, func(site Site) bool { return site.Refuses != 0 })
 	})
 }
 

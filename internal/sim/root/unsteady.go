@@ -18,7 +18,7 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 	met := keyset.Always // By then everybody has the last change.
 	for i := 1; i <= w.SetAt(moment-1); i++ {
 		last, set := &w.Sets[i-1], &w.Sets[i]
-		if last.ZoneUntil < min(w.GoneBy(i-1), moment) || w.takesOverSoon(i) {
+		if last.ZoneUntil < min(w.GoneBy(i-1), moment) || w.takesOverSoon(i) || SignersOf(last)&^set.Revoked == 0 {
 			return true
 		}
 		if !set.SameKeys(last) || set.Bytes != last.Bytes {
@@ -54,7 +54,7 @@ func (w *World) IsChanging(at int64) bool {
 // ToleratesClocks reports whether, before a moment, each copy is valid by any clock that is off by at most so much.
 func (w *World) ToleratesClocks(off, moment int64) bool {
 	for i := range w.SetAt(moment-1) + 1 {
-		if set := &w.Sets[i]; off >= min(set.From-set.Inception, set.Expiration-min(w.GoneBy(i), moment)) {
+		if set := &w.Sets[i]; off > min(set.From-set.Inception, set.Expiration-min(w.GoneBy(i), moment)) {
 			return false
 		}
 	}
