@@ -46,7 +46,14 @@ With that first version, the table gives the schedule in which the first step wa
 | 24 | 90 to 180 | 3rd, 2nd | 3rd, 2nd | Stopped after one, to change the audit |
 | 24, and the audits at once | 90 to 180 | 3rd, 1st | 3rd, 2nd | 3rd, 2nd |
 
-Twelve was the first guess, and counted only the rehearsal.
+Twelve was the first guess, and counted only the rehearsal. The finished test was run once at each distance, with cores of its own, and passed:
+
+| First step, with seeds 1 and 2 | 80 ms | 200 ms | 600 ms |
+|---|---|---|---|
+| In the dense schedules | None, 6th | None, none | None, none |
+| In the stretched ones | 3rd | 3rd, 1st | 2nd, 1st |
+
+So the old test would have failed five of those six.
 
 One of the two audits that ran out of time reported **14 violations**, such as a branch that "is not in the journal". It had read 87 of 117 runs, and the checker takes an unread journal for an empty one. The replicas were started again from their folders, and the journals were read and added to the record. All 14 went. Four new ones each compared an entry with itself, which the saved record had shortened, under the same hash. No other record had a violation, but for the reports that `TestBooks` never got.
 
@@ -62,13 +69,14 @@ At 200 ms, with 1% loss and one slow disk of five, which leaves a bare majority:
 | Pre-vote and vote | 0.4 s | 0.5 s |
 | The write, through the new leader | 0.4 s | 0.5 s |
 
-Each packet that is lost on the way adds 0.4 s, unless it is a vote or an acknowledgement, which travel twice. 1,000 scripted failovers took 1.75 s in the median and 2.6 s at most. The real ones of over 4.4 s were [split elections](bugs/false-alarm-split-the-next-election.md). A shorter silence would cost false alarms, of which a crowded machine has several a minute.
+Each packet that is lost on the way adds 0.4 s, unless it is a vote or an acknowledgement, which travel twice. 1,000 scripted failovers took 1.75 s in the median and 2.6 s at most. The slowest real ones were [split elections](bugs/false-alarm-split-the-next-election.md). A shorter silence would cost false alarms, which a crowded machine has already.
 
 | `TestADistantLeaderLasts` | Load | Elections in ten minutes | Failovers |
 |---|---|--:|---|
 | Before that fix | 110 to 440 | 0 | Eleven in 1.9 to 2.7 s, and **one in 4.6 s**, of two terms |
 | After it, beside eight other clusters on about four cores | 120 to 490 | **13** | **Four of ten in 3.6 to 5.1 s**, and then it was stopped |
 | After it, with cores of its own | 90 to 180 | 0 | Eleven in 1.7 to 2.5 s, and **one in 4.3 s**, of two terms |
+| With [a second fix](bugs/late-heartbeat-split-the-election.md), likewise | 180 to 480 | 0 | Twelve in 1.8 to 2.3 s. The run passed. |
 
 With every vote logged, at a load of 80 to 490, 17 of 90 failovers took over 3 s before the fix, and 17 of 30, on fewer cores, after it. Their logs show processes that stood still for tenths of a second, so they say little about the fix. Side by side with cores of their own, 2 of 30 took over 3 s before both fixes, and none of 30 after them, the worst 2.84 s. That is too few to prove a gain.
 

@@ -18,6 +18,6 @@ Found by: timing 30 failovers in a row at 200 ms, with 1% loss and one slow disk
 
 The last gained nothing that could be told from chance, and was dropped. Its failover of 3.06 s had a clean election, and then three lost packets in a row of exchanges. Standing 0.2 s sooner split 2 of 600 scripted elections, and was dropped too.
 
-**What is left.** About one failover in a hundred still takes just over 3 s. The relays charge each lost packet TCP's timer, 0.4 s. A real connection with packets behind the lost one recovers sooner.
+**What is left.** About one failover in a hundred still takes just over 3 s. The relays charge each lost packet TCP's timer, 0.4 s. A real connection with packets behind the lost one recovers sooner. [Two more causes](../schedules-at-a-distance.md#where-a-failovers-time-goes) were found later.
 
 **Tests.** `TestASlowDisksPreVoteCostsNoElection`, of whose 30 seeds 8 fail without the fix, and `TestDistantFailoversUnderLoss`.
