@@ -182,6 +182,23 @@ func TestAPlainCacheMayMeetABriefLimitOnReplies(t *testing.T) {
 	}
 }
 
+// It adds a candidate that loses fragments, and so changes every phase's key.
+func TestLargerRepliesLaterLeaveTheRecordsOfCapturedResolversAlone(t *testing.T) {
+	people := must.Have(population.Parse("traffic.csv", []byte(`id,source,learned,observed_at,tcp,edns,updates
+192.0.2.1,traffic,A,0d,true,4096,automatic
+192.0.2.2,traffic,A B,35d,,,`)))
+	const steps = ", {id: switch, at: 40d, sign: [B]}"
+	p := rollover("", steps, "")
+	before := outcomeOf(t, p, people, 1)
+	p = rollover("", steps, "")
+	p.Sites[0].Changes = []plan.Change{{At: p.Steps[1].At, MaxReply: 4096}}
+	for phase, is := range outcomeOf(t, must.Have(p.Validated()), people, 1).phases[:2] {
+		if was := before.phases[phase]; is.Digest != was.Digest || is.Validates == 0 {
+			t.Errorf("%s was %+v, and is %+v", was.Step, was, is)
+		}
+	}
+}
+
 // withLargeReplies returns a plan in which, from a moment on, half of the root sends replies in fragments.
 func withLargeReplies(p *plan.Plan, from int64) *plan.Plan {
 	amended := must.Have(p.Validated())
