@@ -139,7 +139,7 @@ func (r *Report) Decide() {
 	}
 }
 
-const restsOnPromises = "Any go here rests on promises that nobody has seen kept."
+const restsOnPromises = "Any go here rests on promises: mends that nobody has seen carried out."
 
 // Premises returns the sentences that say what a decision rests on.
 func (b Basis) Premises() []string {
