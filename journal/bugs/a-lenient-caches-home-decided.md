@@ -8,4 +8,6 @@
 
 **Fix.** It ends one TTL after the last second in which the cache would take the set, by its program's tolerance and by its clock.
 
-**Test.** `TestNoClientValidatesByTheHomeOfACacheThatTakesAnExpiredSet`.
+**A second gap in that rule.** A resolver that would go on to another site had no doubt, even if that site's set had just grown too large for its path. With the frozen home it failed at the expiry, and with the other it validated until its next fetch. 2 of 150 plans with narrow paths had one. It is now in doubt too.
+
+**Tests.** `TestNoClientValidatesByTheHomeOfACacheThatTakesAnExpiredSet`, and a case of `TestNoResolverValidatesByItsHome`.

@@ -16,9 +16,11 @@ func TestNoResolverValidatesByItsHome(t *testing.T) {
 		careful  = "max_ttl: 3d, zsk: {algorithm: RSASHA256, rolls: [20d], overlap: 9d}"
 		unrolled = "zsk: {algorithm: RSASHA256}"
 		grows    = "zsk: {algorithm: RSASHA256, rolls: [27d], overlap: 7d}" // From day 20 to day 34.
+		grewLate = "zsk: {algorithm: RSASHA256, rolls: [32d23h], overlap: 7d}"
 		shrinks  = "zsk: {algorithm: RSASHA256, rolls: [15d], overlap: 8d}"
 		spoilt   = unrolled + ", faults: [{from: 24d, for: 47h, kind: bad-signatures}]"
 		narrow   = "{name: g, count: 9, tcp: false, edns: 1100}"
+		retries  = "{name: g, count: 9, software: knot, tcp: false, edns: 1100}"
 		cached   = "{name: isp, count: 1}, {name: box, count: 9, tcp: false, edns: 1100, upstream: isp"
 		fallback = cached + ", forward_first: true}"
 		fast     = "{name: g, count: 9, software: dnsmasq, clock_offset: 10d}"
@@ -42,6 +44,8 @@ func TestNoResolverValidatesByItsHome(t *testing.T) {
 		"its set expires":                       {unrolled, lapses, "{name: g, count: 9, software: dnsmasq}", 0},
 		"it does so by a fast clock":            {unrolled, "frozen: [{from: 15d, for: 99d}]", fast, 0},
 		"a program goes on to another site":     {unrolled, lapses, "{name: g, count: 9, software: unbound}", 9},
+		"it would do so in vain":                {grewLate, lapses, retries, 0},
+		"it would, and that set fits":           {unrolled, lapses, retries, 9},
 		"a cache may hand on an expired set":    {unrolled, lapses, clients, 1},
 	} {
 		for _, share := range []string{"99.9%", "0.1%"} {

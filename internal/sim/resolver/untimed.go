@@ -127,13 +127,25 @@ func (c *Account) addExpiries(w *root.World, f fetcher, way way) {
 		if ahead > 0 {
 			causes |= verdict.SetOf(verdict.ClockError)
 		}
+		if way.mayHoldUpAny(w, e.From) { // It may go on to another site in vain.
+			causes |= tooLargeFor
+		}
 		if f.cache {
 			causes |= verdict.SetOf(verdict.UpstreamFailing)
-		} else if s, _ := w.SitesAt(e.From, f.sites, -ahead); !mayEndUpAt(f.Behaviour, s.Expired, s.Up) {
+		} else if s, _ := w.SitesAt(e.From, f.sites, -ahead); causes&tooLargeFor == 0 &&
+			!mayEndUpAt(f.Behaviour, s.Expired, s.Up) {
 			continue
 		}
 		c.untimed = append(c.untimed, untimedDoubt{Span: e.Span, causes: way.ofBogus(causes)})
 	}
+}
+
+// mayHoldUpAny reports whether the set that any site serves in a second may be too large for it.
+func (way way) mayHoldUpAny(w *root.World, at int64) (large bool) {
+	for site := range w.Served {
+		large = large || w.Sets[w.Served[site].SetAt(at)].Bytes > way.narrowest
+	}
+	return large && way.fragile
 }
 
 // addHazards adds the doubts that come of the first of some fetchers, for a time in which it is untimed.
