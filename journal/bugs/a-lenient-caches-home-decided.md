@@ -2,7 +2,7 @@
 
 **Found by** [trying](../trying-the-last-fixes-again.md) the fix for [the home site](the-home-site-decided.md), with TTLs of a few hours.
 
-**How it showed.** A frozen or slow site's set expires, and an Unbound accepts it for a day more. With that site as its home, its clients failed for that day. With another home they were `unknown` for one TTL, and then validated. 4 of 360 random plans had such a client.
+**How it showed.** A frozen or slow site's set expires, and an Unbound accepts it for a day more. With that site as its home, its clients failed for that day. With another home they were `unknown` for one TTL, and then validated. 3 of 360 random plans had such a client.
 
 **Cause.** The doubt ended one TTL after the expiry, as if no cache could fetch the set later.
 
