@@ -16,4 +16,4 @@ These are the five fixes that [the last tries](trying-the-fixes-of-sites-and-luc
 - In four plans or more, clients of a chain of caches were `timing` after a thaw, and validated after a change. None was seen to fail.
 - Where a sound site joins a frozen one, the two spellings are different roots. Only two of their differences were read.
 
-Nobody else has tried the fixes that this page led to.
+[A later trial](trying-the-last-fixes.md) followed up the first two, and tried the fixes that this page led to.

@@ -18,6 +18,6 @@ A root whose sites are never frozen, and at most an hour apart, is affected only
 
 **Not built.** Always keeping the worst valid reply would be one rule. But no reply is the worst: one expires sooner, and another has the longer TTL or lacks a ZSK. It would also move timers that every shortcut relies on.
 
-**What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Two plans in 1,300 differed so: a fetch met a hasty roll, and a hold-down began a day later.
+**What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Three plans in 1,300 differed so: a fetch met a hasty roll, a hold-down began a day later, and a failure lasted for another TTL.
 
 **Tests.** `TestNoResolverValidatesByItsHome` and `TestNoResolverValidatesByItsHomesShorterTTL`.
