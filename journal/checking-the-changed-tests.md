@@ -54,4 +54,4 @@ With all three, 1,900 fresh schedules of the simulation passed: 800 distant, 600
 | The stand-ins' audit | The new `probeInterval` gets the allowance of `probeGap`, which is computed from it. |
 | `TestNoGoRestsOnACachesLuckUnderAVeryThinMargin`, `TestThePlansEndReachesNoFigureOfASample` | Stricter: both were expected failures, and their inputs must now pass. |
 
-The rest are additions, renames, changes of wording or tighter checks, and one pinned load that c664b0f5 meant to move.
+The rest are additions, renames, changes of wording or tighter checks. Pinned digests moved only with two fixes of the product, c664b0f5 and b180e096.
