@@ -12,6 +12,6 @@ d9cac0c3 and edbaf4ca ran in turn, three times each, on an idle machine with 32 
 
 The decisions are the same, and the last is a `go`.
 
-On a cluster, d9cac0c3 and 092cd44c ran the 18 workloads of [the manual's tables](../docs/internals/measurements.md#speed) in turn. Together they took 135, 119 and 118 s before, and 138, 123 and 124 s after. The median processor time rose by 6%. The README's example rose by 17%, and `many-steps` by 20%, the most of any.
+On a cluster, d9cac0c3 and 092cd44c ran the 18 workloads of [that release's tables](past-figures.md#release-2c2f673d) in turn. Together they took 135, 119 and 118 s before, and 138, 123 and 124 s after. The median processor time rose by 6%. The README's example rose by 17%, and `many-steps` by 20%, the most of any.
 
 `twenty-million` and the real rollover were timed in the same way at 56731964. The README's example then took 8.7, 8.2 and 8.4 s, against 9.1, 6.9 and 6.5. An update of one row at the gate takes ten times as long as it did, since the gate judges the whole record, and every updated chunk is opened for its first date.

@@ -27,7 +27,7 @@ scaled to the whole. That overstates the warm-up. The records and tallies of eac
 The second was a fault. An event that compared a cache's copy with an older offer had empty ranges, so its edge never held. Each
 attempt counted as a lesson, and after 2,048 nothing more was learned for the commonest shape.
 
-[The manual](../docs/internals/measurements.md#with-ample-capacity) has the result. The tail is gone: the dearest of 49 unseen workloads took
+[past-figures](past-figures.md#more-with-ample-capacity) has the result. The tail is gone: the dearest of 49 unseen workloads took
 46 core-seconds, and 150 at 2ef3e40e. **The median is at 0.70, and misses the target.** So does `halvard`, which none of this helps.
 
 ## What failed

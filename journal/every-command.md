@@ -62,7 +62,7 @@ They lay where nearly everybody fails, and where resolvers join. Three figures a
 | `journal --inputs` | A round with the quorum for each chunk | 16 / 50 | 12 / 39 |
 | `import signals` | One core sorted. `observe --save` spent 2.5 s on a like sort. | 4.9, 4.8, 4.5 | 3.2, 4.0, 3.7 |
 
-On four cores the pages wait for a free core, so the usual ones took as long as before: 0.8 s, and 1.0 to 1.2 for Compare of the rows. These changes shorten what further cores cannot share. On 32 cores, Compare of the groups went from 0.85, 0.85 and 0.99 s to [the figures in the manual](../docs/internals/measurements.md#the-console). Where nearly all rows fail, two pages still take over a second there.
+On four cores the pages wait for a free core, so the usual ones took as long as before: 0.8 s, and 1.0 to 1.2 for Compare of the rows. These changes shorten what further cores cannot share. On 32 cores, Compare of the groups went from 0.85, 0.85 and 0.99 s to [that release's figures](past-figures.md#the-console). Where nearly all rows fail, two pages still take over a second there.
 
 - The sums by owner took 0.2 to 0.4 s of one core on usual runs, and over a second at worst. They now go in 16 lanes.
 - At most 16 shards were in hand, and each handed its turn to the next. Now 32 are, and one goroutine commits.

@@ -1,6 +1,6 @@
 # What keeps a long record cheap to judge, read and hand over
 
-A real rollover takes an update a day for two years. At 2ef3e40e, four things grew with that history or with the whole inventory. [Evidence](../docs/internals/measurements.md#a-long-record) has today's figures.
+A real rollover takes an update a day for two years. At 2ef3e40e, four things grew with that history or with the whole inventory. [past-figures](past-figures.md#a-long-record) has the result.
 
 ## Lost users
 

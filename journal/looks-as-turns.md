@@ -1,6 +1,6 @@
 # Making observations cheap to replay
 
-**Problem.** A real rollover gives each resolver about fourteen looks at its files, and may give it a signal on each of 700 days. Whatever simulated a resolver got dearer with them. After 700 days of both, a row took 22 µs to load and 28 to simulate, against about 2 and 6 without looks. [The measurements](../docs/internals/measurements.md#a-long-record) have today's figures.
+**Problem.** A real rollover gives each resolver about fourteen looks at its files, and may give it a signal on each of 700 days. Whatever simulated a resolver got dearer with them. After 700 days of both, a row took 22 µs to load and 28 to simulate, against about 2 and 6 without looks. [past-figures](past-figures.md#a-long-record) has the result.
 
 Those here are processor seconds for the rows of `bench/fleet`, from a small driver that calls the engine in one process on four cores. The machine's other cores had a load of 20 to 55, which moves a single figure by a quarter. Each is one run, and the digests before and after were equal.
 
@@ -114,6 +114,6 @@ Day 700 was then run at 2 million rows, with a signal from each on every earlier
 | A further day of signals, against an aim of 70 | 45 | 93 |
 | `observe`, against an aim of 25 | 24 | 52 |
 
-The left column is for other rows than [the manual's](../docs/internals/measurements.md#a-long-record), which came out higher. On day 700 the next day took 92, and both aims are missed. One loading and one simulation of everybody take 62, and reading and storing the signals 13, so this design's floor is about 75 here. `observe` is mostly that same loading and simulation. Only a proof that a repeated look changes no record would get under it.
+The left column is for other rows than [the release's](past-figures.md#a-long-record), which came out higher. On day 700 the next day took 92, and both aims are missed. One loading and one simulation of everybody take 62, and reading and storing the signals 13, so this design's floor is about 75 here. `observe` is mostly that same loading and simulation. Only a proof that a repeated look changes no record would get under it.
 
 A third of deriving on day 700 is making and sorting events. Keeping three days of signals beside each look, and not four, passed 200,000 random cases. It was left out: it would save under 2, and looks that are not at midnight seem to need the fourth.

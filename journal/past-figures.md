@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-The last sections are for the releases [76e6ec1](#release-76e6ec1-against-010) and [d138f83](#release-d138f83). The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/internals/testing.md) has the present figures.
+The last sections are for the releases from [76e6ec1](#release-76e6ec1-against-010) to [2c2f673d](#release-2c2f673d). The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/internals/measurements.md) has the present figures.
 
 On 32 cores, the example's 2 million resolvers go through two years in 1.8 to 2.5 s, against a target of 3 s.
 Of 27 uneven cases, 18 always took less than their target of 10 s, and five had runs of over 20 s. [Each miss](#misses) has its cause below.
@@ -252,7 +252,7 @@ The 50 workloads from `random-101` had a median of 7.1 s at 246a39b. Nineteen we
 
 ## Release d138f83
 
-Its model is model 3. The method is that of [the manual](../docs/internals/measurements.md#speed).
+Its model is model 3. The method is that of [2c2f673d](#release-2c2f673d).
 
 ### Model 3 beside release 76e6ec1
 
@@ -424,3 +424,140 @@ The engine was not tuned to the 50 workloads from `random-201`. They ran once ea
 
 The 32 that finished took a median of 1.05 times as long as before, and at worst 1.29 times.
 Without a limit, all 18 ended, on a busy machine. Fifteen took 10 to 65 processor minutes at 052a747, and `random-245` 175 at 8aa6cfe. At 2cf2103, with a budget of 32 GiB, `random-226` took 100 and `random-228` 600. With 8 GiB, `random-226` computes on one thread, and was given up after 130.
+
+## Release 2c2f673d
+
+Each wait runs from `rehearse --seed 1` to its last report, on a new `up --workers 8` that has already started. The machine is virtual, with 32 AMD EPYC cores. Its host has other tenants, so a row can differ by a third from one hour to the next. Ranges are the best and worst of three runs, which took turns with those of release d9cac0c3. Core-seconds are of all processes, from their start. [cost-of-model-6](cost-of-model-6.md) has the commits.
+
+| Workload | Seconds | In d9cac0c3 | Core-seconds (median) |
+|---|--:|--:|--:|
+| `storm`, with `users_failing: 5%, for: 6h, peak: 100%` | 1.6–1.9 | 1.7–2.1 | 34 |
+| `halvard` | 4.8–5.6 | 5.2–7.3 | 95 |
+| `with-limits`, the README's example | 7.2–9.0 | 6.2–7.3 | 140 |
+| `echoing-storm` | 10.8–12.5 | 11.3–13.5 | 210 |
+| `nightly-storm` | 14.2–15.9 | 14.8–15.8 | 281 |
+| `starved-spill` | 14.1–16.7 | 15.0–16.4 | 237 |
+| `halvard`, with `users_failing: 2%, after: 72h`, which is a `go` | 19.0–21.1 | 16.2–19.2 | 347 |
+| `twenty-million`, on 32 workers | 37.1–42.5 | 33.9–44.5 | 1,002 |
+
+These are of a real rollover with 300,000 rows, just before its revocation and without a cluster.
+
+| Command, in this order | Seconds | In d9cac0c3 |
+|---|--:|--:|
+| An update of every row | 1.2–1.3 | 0.7 |
+| An update of one row | 1.5–1.6 | 0.1–0.2 |
+| `report` | 1.0–1.2 | Under 0.1 |
+
+### With ample capacity
+
+Here every `per_second` is 900 million, so nothing is overloaded.
+
+| Workload | Seconds | In d9cac0c3 | Core-seconds (median) |
+|---|--:|--:|--:|
+| `nightly` | 0.7–0.9 | 0.7–0.8 | 16 |
+| `nightly-5m` | 1.0–1.1 | 1.0–1.1 | 19 |
+| `halvard` | 1.1–1.3 | 1.1–1.3 | 27 |
+| `daily-restarts` | 1.3–1.5 | 1.2–1.5 | 25 |
+| `ttl-5m` | 1.4–1.5 | 1.3–1.5 | 33 |
+| `giant-caches` | 1.6–1.8 | 1.3–1.7 | 44 |
+| `short-signatures` | 1.6–1.7 | 1.4–1.6 | 38 |
+| `many-steps` | 4.6–4.7 | 3.8–4.6 | 119 |
+| `twenty-million` | 7.1–7.8 | 6.1–7.6 | 206 |
+| `bad-clocks` | 9.0–10.5 | 7.3–9.5 | 261 |
+| `lossy-chain` | 9.1–10.5 | 7.6–10.0 | 263 |
+
+## Release d9cac0c3
+
+[runs-of-model-5](runs-of-model-5.md) has the single runs.
+
+`recurring` took 68–78 s. For the README's example, `remedy` took 43–54 s, and the rehearsal 44 and 46 s on two cores without a cluster.
+
+### More with ample capacity
+
+The 50 workloads from `random-2101`, which no tuning had used, took a median of 1.7 s and at most 3.5, in one run each. For the 33 that both releases ran on a quiet host, the median is 1.5 s against 2.3.
+
+On one thread and without a cluster, `halvard` costs 0.69 of what it does in 2ef3e40e, and a random workload about 0.74. The slowest workload is `expired-copies`, with 701 core-seconds in one run. Each worker has a fixed cost of about 65 ms, so over 300 workers compute for 2.4 times as long in all as eight. [hurry](hurry.md) has those runs, and what limits each.
+
+A sweep of three dates and two seeds of `halvard` took 73 core-seconds, against 84 in 2ef3e40e, in one run each on three cores.
+
+### Random workloads
+
+The 50 workloads from `random-201` mostly have weeks or months of overload. With `users_failing: 2%, after: 72h`, each ran once on 32 cores, for 30 s or until a `no-go` was certain.
+
+| After 30 s | Workloads |
+|---|--:|
+| Played to the end | 13 |
+| A `no-go` whose play ended at its budget | 3 |
+| Still playing, with a `no-go` certain | 15 |
+| Still playing, and not decided | **19** |
+
+With `--play-all` and ten minutes each, 23 ended, 22 did not, and five stopped for lack of memory. That is a lower bound: ten ran at once on those cores, with 12 GiB each.
+
+### A long record
+
+```sh
+go run ./bench -runs 1 -limit 20m -days 60 long-record              # 2 million rows
+go run ./bench -runs 1 -limit 20m -days 730 -scale 0.1 long-record  # 200,000 rows
+```
+
+This records a real rollover of a made-up inventory, without overload, and updates 2% of its rows each day. Three replicas, two coordinators and two workers share four cores of a busy machine. Each column is one run, in core-seconds of all processes.
+
+| Work | 2 million rows, 60 days | 200,000 rows, 730 days |
+|---|--:|--:|
+| The first rehearsal | 42 | 5 |
+| A day's update, at first and at last | 11, 13 | 2, 3 |
+| An update of one row | 2 | Under 1 |
+| Everybody's signals as an update, on two days | 64, 67 | 13, 9 |
+| `observe` on those signals | 29, 31 | 5, 6 |
+| A corrected date | 37 | 8 |
+| A replica's journal, in MB | 88 | 110 |
+| The peak of export, backup or restore, in MiB | 139 | 162 |
+| The wait for a wiped replica, in seconds | 1.8 | 1.1 |
+
+In release 2ef3e40e, a day's update of 2 million rows takes 62 to 69 core-seconds. Timed in turn with that release, the first rehearsal costs 0.7 as much.
+
+### A record at the gate
+
+```sh
+go run ./bench -runs 1 -days 3 at-the-gate
+```
+
+The same inventory and nodes stand before the revocation. Each day saves a log of 200,000 sources and an update of 2%, and [the gate compares the logs again](../docs/concepts/gate.md#signals-that-lag). This is one run with `GOMAXPROCS=6` on a busy machine of 32 cores, in core-seconds of all processes.
+
+| Work | First day | Later days |
+|---|--:|--:|
+| `observe --save` | 15 | 5 |
+| The day's update | 37 | 18 |
+| An update of one row | 3 | 3 |
+
+### The console
+
+`go run ./bench console` times the first request for each page of a run with 2 million resolvers, on 32 cores. These are the slowest pages, for a run with an early switch. In the inventory nearly every row then fails.
+
+| Seconds | Groups | Groups with overload | An inventory |
+|---|--:|--:|--:|
+| Owners | 0.38–0.47 | 0.48–0.74 | 0.63–0.70 |
+| Compare | 0.49–0.58 | 0.53–0.75 | 0.63–0.69 |
+| Resolvers, at worst | 0.33 | 0.37 | 0.58 |
+| Signals opens, and has filled in, at worst | 0.57, 1.26 | 0.59, 1.29 | 0.55, 1.13 |
+
+### On many machines
+
+**More than 128 workers speed up a play only for populations well over 2 million.** Each of its 80 to 400 exchanges waits for the slowest worker, the network and the leader. This release has run on at most 500 machines.
+
+Each worker was a virtual machine with one AMD EPYC core. Five coordinators, or two for 128 workers, had eight cores each, and the command shared eight with three replicas. Traffic went through tunnels that use those cores, with a round trip of 2 ms or more. Some processors were half as fast as others.
+
+Each pass ran `rehearse --seed 1` down the table on new processes. The faults hit 49 workers and the leader, about halfway. Every finished run has one machine's digests.
+
+| Seconds, every run | 128 workers | 494 workers | Killed | Frozen |
+|---|--:|--:|--:|--:|
+| An inventory of 2 million rows, from its file | 4.6 | 6.3, 5.5, 5.3 | | |
+| `halvard` | 4.1 | 4.1, 4.0, 5.0 | 5.7, 6.6 | 7.4 |
+| `echoing-storm` | 7.9 | 9.1, 8.5, 9.4 | 10.0, 11.5 | 12.5 |
+| `starved-spill` | 16.9 | 18.5, 17.8, 18.0 | 19.2, 22.2 | 20.4 |
+| `twenty-million` | 13.3 | 9.8, 9.6, 9.4 | 12.0, 12.2 | 16.5 |
+| `halvard`, ample capacity | 0.7 | 0.6, 0.6, 0.6 | | |
+| `daily-restarts` | | 9.9 | | |
+| `nightly-5m` | | Over 60 | | |
+
+Frozen leaders stayed away, so that column ended on one coordinator. Reading and saving the inventory took 3.3 to 4.3 s. [thousand-machines](thousand-machines.md) has the build, and where the time goes.

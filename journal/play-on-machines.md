@@ -20,7 +20,7 @@ Wider windows lost, and a few workers turned out to be slow for minutes on end.
 
 **With those left out, what are the waits on 128 workers, also after losing a tenth of them and the leader?** The relay's sum is tried once more, against passing answers on, since its sort ran on one thread. `twenty-million` on 32 workers is still to be run.
 
-These are the seconds at 3be25dfd, with two coordinators and by [the manual's method](../docs/internals/measurements.md#on-many-machines). The faults hit 13 workers and the leader.
+These are the seconds at 3be25dfd, with two coordinators and by [that release's method](past-figures.md#on-many-machines). The faults hit 13 workers and the leader.
 
 | | No fault | Killed | Frozen |
 |---|---|---|--:|

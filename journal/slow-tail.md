@@ -46,7 +46,7 @@ These are whole rehearsals, in core-seconds, each pair once on one core. Each bu
 | `bad-clocks` | 182 | 186 |
 
 **Ordinary workloads gained nothing:** `halvard`, 301, 302 and 314 came to 0.99 or 1.00. We did not find out whether the compiler's profile
-had already made the small gains, or other changes took them back. So [the median](../docs/internals/measurements.md#with-ample-capacity) still misses its target.
+had already made the small gains, or other changes took them back. So [the median](past-figures.md#more-with-ample-capacity) still misses its target.
 
 ## What failed
 

@@ -2,7 +2,7 @@
 
 A thousand machines were refused, and 500 was the most on offer. On those, 494 workers give one machine's digests, also through faults. **All four targets for the wait are missed, by 1.9 to 4.5 times.** At 2 million resolvers, 494 workers are no quicker than 128, and by the medians up to 15% slower than the one pass on 128. At 20 million they take 9.6 s for 13.3.
 
-[The manual](../docs/internals/measurements.md#on-many-machines) has the figures. The build was eea6324f with the variants of d353de32, none of which was on for that table. The machines were held for 25 minutes, which cost 227 core-hours. Some of each one's memory was written once beforehand, since the first play on a new machine had doubled the leader's time.
+[past-figures](past-figures.md#on-many-machines) has the figures. The build was eea6324f with the variants of d353de32, none of which was on for that table. The machines were held for 25 minutes, which cost 227 core-hours. Some of each one's memory was written once beforehand, since the first play on a new machine had doubled the leader's time.
 
 ## The question
 
