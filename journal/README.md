@@ -84,6 +84,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
 | [distant-replicas](distant-replicas.md) | How the journal spans continents, and outlasts slow disks |
 | [restarts-and-elections](restarts-and-elections.md) | Why a follower's restart costs no election |
+| [schedules-at-a-distance](schedules-at-a-distance.md) | How the fault tests run at a distance, and every such run |
 | [trying-restarts](trying-restarts.md) | What broke in the changes to restarts, and what held |
 | [checking-the-distant-journal](checking-the-distant-journal.md) | What a second look at the distant journal and its tests found |
 | [a-crowd-costs-the-journal-little](a-crowd-costs-the-journal-little.md) | What a crowd of workers costs the journal |
@@ -127,6 +128,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
+| [checking-the-changed-tests](checking-the-changed-tests.md) | Which changes to tests were loosenings |
 | [ci-stages](ci-stages.md) | How CI keeps its timed tests from starving |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [crews](crews.md) | How a play outlasts slow and lost machines |
@@ -164,15 +166,19 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-timers](trying-timers.md) | What was tried against the doubt of timers, and the lottery's start |
 | [gate-review-on-the-workers](gate-review-on-the-workers.md) | The gate's review: forecast on the workers, revised by a coordinator, sealed in the ledger |
 | [promises-of-model-7](promises-of-model-7.md) | Which promises a recorded history has checked, with crews and distant replicas |
+| [promises-at-the-end](promises-at-the-end.md) | Which promises a recorded history has checked at the end, with power cuts |
 | [published-totals](published-totals.md) | Published totals, and the 2018 example |
 | [search-budget](search-budget.md) | A budget of work for `remedy` and `size` |
 | [polls-in-remedy](polls-in-remedy.md) | Which of a search's trials a poll may stand in for |
 | [every-command-again](every-command-again.md) | What each command, route and page takes at three sizes |
 | [cost-of-the-play](cost-of-the-play.md) | What whole rehearsals take, against 2c2f673d |
+| [asking-again](asking-again.md) | What asking again costs, against 2c2f673d |
 | [trying-the-second-fixes](trying-the-second-fixes.md) | What was tried against the fixes that those trials led to |
 | [trying-the-third-fixes](trying-the-third-fixes.md) | What broke in the third round of fixes, and what held |
 | [trying-the-fixes-of-sites-and-luck](trying-the-fixes-of-sites-and-luck.md) | What broke in the fixes of sites and of luck |
 | [trying-sites-and-luck-again](trying-sites-and-luck-again.md) | What broke in the fixes that followed those |
+| [trying-the-last-fixes](trying-the-last-fixes.md) | What broke in the last fixes of sites and luck, and what held |
+| [trying-the-last-fixes-again](trying-the-last-fixes-again.md) | What broke in the fixes that followed those |
 | [splitting-population](splitting-population.md) | How `population` and the run's record were split |
 | [splitting-resolver](splitting-resolver.md) | How `sim/resolver` was split, and its words made plain |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |

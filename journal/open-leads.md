@@ -4,10 +4,10 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The journal**
 
-- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` fails for want of one at 80 and 200 ms, and an ideal journal would at 600 ms. Skipping the listening cured the first, but [let founders fork](bugs/vouching-let-founders-fork.md).
+- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` then gets one only from [faults that are further apart](schedules-at-a-distance.md), which is [a weaker demand](checking-the-changed-tests.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate.
-- At 200 ms, with 1% loss and a slow disk, [about one failover in a hundred takes just over 3 s](bugs/slow-disks-pre-vote-cost-elections.md). `remedy` takes about 12 round trips for each trial.
+- At 200 ms, with 1% loss and a slow disk, a failover can still take over 3 s: after several lost packets, or when [an entry of the lost leader comes a second late](bugs/late-heartbeat-split-the-election.md). `remedy` takes about 12 round trips for each trial, and `amend --update` 33 from a region without a replica.
 - One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
 - A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
 - A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start.
@@ -59,6 +59,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
+- An update outranks a registered copy of its date in the verdicts, as 2c2f673d documents, so the order of those two matters. The gate asks for a reason.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**
@@ -79,7 +80,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
-- Nobody else has tried [the last three fixes of sites and luck](trying-sites-and-luck-again.md). A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
+- Nobody else has tried the very last fixes: [a lenient cache's home](bugs/a-lenient-caches-home-decided.md), [a forwarder that lacked a key](bugs/a-forwarder-lacked-a-key-anyway.md), [the exact peak](bugs/a-samples-peak-was-marked-exact.md), and the last four kinds that are [replayed for luck](bugs/a-thin-margin-outran-the-search-for-luck.md). No test fails without the check of sizes in `findQuarrels`. A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
+- Distant fault runs acknowledge few writes, and single ones [missed two of three planted bugs](checking-the-changed-tests.md). So the promise against lost writes at a distance rests on `test/simulation`. On a starved machine `TestSchedules` has no step even between near replicas, and an audit that runs out of time has the checker report unread runs as lost.
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
