@@ -20,9 +20,23 @@
 
 The moved `branch` took 86, 86 and 71 core-seconds, after first rehearsals of 447, 342 and 278. So its best share comes of a slow first rehearsal. `remedy` at 40,000 took 76, 49 and 50 s, which is longer than at 2 million, and 1,509, 1,127 and 1,139 core-seconds. The new `remedy` [computes less](polls-in-remedy.md#what-was-done) than the old.
 
+## After the last fixes of luck
+
+74faeb5c then took three turns on a quiet host. **One row has come to cost two to three times as much,** and a day's update misses its target by half.
+
+| Core-seconds, every run | 74faeb5c | Target |
+|---|--:|--:|
+| `destroy` moved by `branch`, and its share | 68, 73, 73; 0.23, 0.22, 0.25 | 0.25 |
+| One row, on the second day | **10.4, 11.5, 10.0** | 3 |
+| The second day's update | **29, 34, 30** | 20 |
+| Its `observe --save` | 5.9, 6.3, 5.8 | 30 |
+| The nodes' part of eight reports | 0.2, 0.2, 0.2 | 0.2 for each replica |
+
+The wait for one row is still 1.2 to 1.4 s. The likely cause is [the pass that finds who is exposed to luck](bugs/a-thin-margin-outran-the-search-for-luck.md). It reads every row whenever a cache could use up the margin, and is not revised after an update, as the largest stakes are. That comes from reading the code: it was not profiled, and nothing has been tried. The profiles below lack it.
+
 ## Sixty days
 
-Three records ran side by side on that machine, each on ten cores and with its own seed.
+At 21e56846, three records ran side by side on that machine, each on ten cores and with its own seed.
 
 | Core-seconds: the log, the update, one row | Day 2 | Day 60 | The log and the update, against day 2 |
 |---|--:|--:|--:|

@@ -60,7 +60,16 @@ Each build printed the time and the simulated second after every step of a play,
 | 71009 | 217 | 19.4, 10.5 | 1.8 | 71019 | 478 | 20.0, 6.8 | 2.9 |
 | 71010 | 2c2f673d had not begun to play | | | 71020 | The report | 2.6, 2.4 | 1.1 |
 
-Why `random-71007` is slower was not looked into.
+## What got slower
+
+These are of 74faeb5c, in three further turns on a quiet host. The README's example then took 6.9, 6.1 and 5.6 s, and `halvard` at 2% 13.4, 13.9 and 12.5.
+
+| Seconds, and core-seconds | 2c2f673d | 74faeb5c |
+|---|--:|--:|
+| The first rehearsal of `runs-evict-each-other`: 100 resolvers at 64 sites, on four threads in 96 MiB | 11.5, 11.5, 11.6; 13 | **17.2, 20.7, 19.5; 63 to 75** |
+| `expired-copies`, with ample capacity | 41.0, 44.4, 41.1; 1,200 to 1,300 | **Stopped at 60 each time; over 1,800** |
+
+Neither was profiled, nor was `random-71007`. The first now keeps nearly four threads busy where it used one, which suggests [the team that spins](wait-of-the-play.md#what-each-change-gained) between brief rounds.
 
 ## What stands in the way
 
