@@ -137,11 +137,13 @@ func (h *holding) lastLeg() (last leg) {
 
 // newStage returns one whose troupes are cast whenever they are needed.
 func (h *holding) newStage() play.Stage {
+	const fewestForATeam = 1000 // See journal/bugs/a-team-slowed-a-tiny-play.md.
 	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
 		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
 		Cast: cast, Slack: slack, Room: h.casting().Room(), WithoutFigures: h.order.Lottery != load.Lottery{},
+		Solo: h.Job.roster.Len() < fewestForATeam,
 	}
 }
 

@@ -30,6 +30,8 @@ type Stage struct {
 	Room int64
 	// WithoutFigures spares the time that those take, which is much of the leader's.
 	WithoutFigures bool
+	// Solo keeps no helpers awake between rounds, which costs more than it saves where those are tiny.
+	Solo bool
 }
 
 // A Play is one lottery, from some second on.
@@ -56,7 +58,7 @@ type Play struct {
 	// mostBlocks is how many each site has room for.
 	mostBlocks int
 	pace       pace
-	team       parallel.Team
+	team       *parallel.Team
 	trays      [troupe.Stripes]tray
 	// atRisk is room for the tickets that each page calls for.
 	atRisk []load.Rate
@@ -81,6 +83,9 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	const forBlocks = 3 // The rest is for points and rhythms.
 	p.mostBlocks = max(int(p.Room/forBlocks/int64(len(stage.Schedule.Sites)+1)/mostInBlock), 8)
 	p.Shares.Lottery = lottery
+	if !stage.Solo {
+		p.team = new(parallel.Team)
+	}
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
 			Play: p, number: number, first: from >> load.PageBits, built: from >> load.PageBits,
@@ -154,7 +159,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	cue := &troupe.Cue{
 		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
 		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: p.ration,
-		Sites: make([]troupe.Orders, len(p.sites)), Team: &p.team,
+		Sites: make([]troupe.Orders, len(p.sites)), Team: p.team,
 	}
 	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())
 	if p.afresh {
