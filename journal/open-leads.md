@@ -25,6 +25,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.
+- `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md).
 - [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
 - [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts, and the census is added up on the coordinator.
 - [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower. So is one whose site was [short long before the start](overload-in-the-past.md).
@@ -46,6 +47,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 - A break that is only a setting, such as a wrong clock within two TTLs of the publication, does not put a gap's first sighting in doubt. That was not seen.
+- Under overload and a margin of nearly nothing, a few hundred resolvers can take minutes, since [all are replayed for their luck](bugs/a-thin-margin-outran-the-search-for-luck.md).
 - A small `go` with many large caches has become dear: 60 caches with outages take 3.4 core-seconds, against 0.2 before their luck was checked.
 - If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.
 - A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly.

@@ -25,6 +25,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
+| [a-team-slowed-a-tiny-play](a-team-slowed-a-tiny-play.md) | A team of helpers slowed a tiny play |
 | [a-thin-margin-outran-the-search-for-luck](a-thin-margin-outran-the-search-for-luck.md) | A `go` rested on luck, under a margin that was thinner than the search |
 | [a-trail-kept-its-crowds](a-trail-kept-its-crowds.md) | A trail kept the crowds of its old phase |
 | [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
