@@ -1,0 +1,13 @@
+# A later observation hides a hold-down that a helper restarted
+
+Found by: case 741000134 of `TestWithholdingAnyLifeGivesNoBetterVerdict`. **Still open**, and also in 2c2f673d.
+
+**How it shows.** One of two sites is frozen from before a revocation until ten days after it, and a new key comes out with that revocation. 200 Unbounds have `anchor_refresh: {every: 1d}`. When the new key signs, 32 days later, 102 of them fail for a while. Give them a true observation of three weeks after that, and all 200 validate in that phase.
+
+**Cause.** The helper of a resolver whose home is the frozen site gets a set that only the revoked key signs. It replaces the anchors each day, which ends the new key's hold-down. But while an observation is awaited, no timed helper runs (`replanUpkeep` and `wouldRefresh`). That was taken for the safe side, as if a helper could only help.
+
+**Reach.** The false `validates` is of a time before the resolver's observation, and needs a site that still serves the old signer after its revocation. That phase's decision can be wrong with it.
+
+**A fix** was not tried, since it was found after the last change of the model. While an observation is awaited, a pending key should be in doubt from the first run at which the helper would have replaced the anchors, until a whole hold-down after the last.
+
+`TestALaterLookHidesNoHoldDownThatAHelperRestarted` is marked as expected to fail.
