@@ -1,6 +1,6 @@
-# A later observation hides a hold-down that a helper restarted
+# A later observation hid a hold-down that a helper restarted
 
-Found by: case 741000134 of `TestWithholdingAnyLifeGivesNoBetterVerdict`. **Still open**, and also in 2c2f673d.
+Found by: case 741000134 of `TestWithholdingAnyLifeGivesNoBetterVerdict`. It is in 2c2f673d too.
 
 **How it shows.** One of two sites is frozen from before a revocation until ten days after it, and a new key comes out with that revocation. 200 Unbounds have `anchor_refresh: {every: 1d}`. When the new key signs, 32 days later, 102 of them fail for a while. Give them a true observation of three weeks after that, and all 200 validate in that phase.
 
@@ -8,6 +8,6 @@ Found by: case 741000134 of `TestWithholdingAnyLifeGivesNoBetterVerdict`. **Stil
 
 **Reach.** The false `validates` is of a time before the resolver's observation, and needs a site that still serves the old signer after its revocation. That phase's decision can be wrong with it.
 
-**A fix** was not tried, since it was found after the last change of the model. While an observation is awaited, a pending key should be in doubt from the first run at which the helper would have replaced the anchors, until a whole hold-down after the last.
+**Fix.** While an observation is awaited, a pending key is unsure after any fetch at which the helper would replace the anchors by a set without that key. A whole hold-down of other fetches settles it. 105 of those 200 are now `unknown`, and all validate under a sound root. A site that lags for less than the time between two probes can still go unnoticed, if the helper runs just then.
 
-`TestALaterLookHidesNoHoldDownThatAHelperRestarted` is marked as expected to fail.
+The test is `TestALaterLookHidesNoHoldDownThatAHelperRestarted`. Nobody else has tried the fix.

@@ -1,11 +1,10 @@
 package resolver_test
 
 import (
-	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -24,16 +23,26 @@ steps:
   - {id: revoke, at: 2027-02-18, publish: [C], revoke: [A]}
   - {id: again, at: 2027-03-22, sign: [C]}
 `
-	const people = "groups: [{name: g, count: 20, software: unbound, anchor_refresh: {every: 1d}, anchors: [A]%s}]"
+	const people = "groups: [{name: g, count: 200, software: unbound, anchor_refresh: {every: 1d}, anchors: [A]%s}]"
+	looked := fmt.Sprintf(people, ", observed_at: 2027-04-15, learned: [B, C]")
 	_, whole := verdictsOf(t, planText, fmt.Sprintf(people, ""))
-	_, observed := verdictsOf(t, planText, fmt.Sprintf(people, ", observed_at: 2027-04-15, learned: [B, C]"))
+	_, observed := verdictsOf(t, planText, looked)
+	_, thawed := verdictsOf(t, strings.Replace(planText, "32d", "1h", 1), looked)
 
-	errHidden := errors.New("a resolver that fails validates once it is observed later")
-	var wrong error
+	failures := 0
 	for i, record := range whole["again"] {
-		if record.Verdict == verdict.Fails && observed["again"][i].Verdict == verdict.Validates {
-			wrong = errHidden
+		if thawed["again"][i].Verdict != verdict.Validates {
+			t.Errorf("resolver %d does not validate under a sound root", i)
+		}
+		if record.Verdict != verdict.Fails {
+			continue
+		}
+		failures++
+		if observed["again"][i].Verdict == verdict.Validates {
+			t.Errorf("resolver %d fails, but validates once it is observed later", i)
 		}
 	}
-	known.Issue(t, wrong, errHidden)
+	if failures == 0 {
+		t.Error("no helper has restarted a hold-down")
+	}
 }
