@@ -75,7 +75,7 @@ func summarise(figures []figure) string {
 	}
 	if kilobytes > 0 {
 		slices.Sort(busy)
-		text += fmt.Sprintf(" %.0fc %.1fG", percentile(busy, 50).Seconds(), float64(kilobytes)/(1<<20))
+		text += fmt.Sprintf(" %.1fc %.1fG", percentile(busy, 50).Seconds(), float64(kilobytes)/(1<<20))
 	}
 	return strings.TrimSpace(text + summariseLeaders(figures) + " " + strings.Join(notes, " "))
 }

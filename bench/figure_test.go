@@ -12,7 +12,7 @@ func TestSummariesKeepTheWorstRuns(t *testing.T) {
 		sample = append(sample, figure{wait: time.Duration(19-i) * time.Second, note: fmt.Sprint("w", 19-i)})
 	}
 	for want, figures := range map[string][]figure{
-		"2.50,12.0,>60s 20c 3.0G slow": {
+		"2.50,12.0,>60s 20.0c 3.0G slow": {
 			{wait: 2500 * time.Millisecond, usage: usage{10 * time.Second, 3 << 20}},
 			{wait: 12 * time.Second, usage: usage{20 * time.Second, 1 << 20}},
 			{wait: time.Minute, usage: usage{90 * time.Second, 2 << 20}, givenUp: true, note: "slow"},

@@ -6,7 +6,7 @@
 // Bench drives each binary as a user would, with a new seed and a new cluster for every run.
 // It prints a line for each row, with the binaries side by side:
 //
-//	halvard 0.81,0.79,0.85s 19c 1.2G serial 0.05/0.06s 2.1MB | 2.37,2.50,2.02s 48c 3.1G serial 0.31/0.35s 9.0MB
+//	halvard 0.81,0.79,0.85s 19.2c 1.2G serial 0.05/0.06s 2.1MB | 2.37,2.50,2.02s 48.0c 3.1G serial 0.31/0.35s 9.0MB
 //
 // These are the waits in order, the median processor time in core-seconds, and the most memory in GiB.
 // A rehearsal on a cluster adds the median and the worst of the longest time that its leader worked alone,

@@ -72,10 +72,22 @@ func atTheGate(ctx context.Context, t trial) (figure, error) {
 				k.say("an update", updated)
 				look := func(path string) error { return k.fleet.WriteLook(path, firstDay+day+1) }
 				k.say("one row", k.update(ctx, look))
+				k.say("the nodes' part of eight reports", k.reports(ctx))
 			}
 		}
 		return k.total, k.err
 	})
+}
+
+// reports asks so often that nearly always each replica answers.
+func (k *keeper) reports(ctx context.Context) (f figure) {
+	before := k.usage()
+	for range 8 {
+		f.wait += k.do(ctx, "report", recordRun).wait
+	}
+	f.usage = k.usage()
+	f.busy -= before.busy
+	return f
 }
 
 func (k *keeper) path(name string) string { return filepath.Join(k.scratch, name) }
