@@ -33,7 +33,7 @@ A busy host slows 2c2f673d more, so quiet turns give the lowest ratios. These th
 | 20 fresh random workloads, to the same simulated day | | A median of 1.77 | 2 | **No** |
 | `twenty-million` in 10 GB, in seconds | | 39.8, 44.2, 39.8 | | |
 | Against the same turn with room | | 1.34, 1.53, 1.51; medians 1.38 | 1.5 | By the medians |
-| The case `runs-evict-each-other`, which allows its first rehearsal 17 s | Failed, 26 s, 26 s | **Failed, 52 s, failed** | A minute for both | **No, and slower** |
+| The case `runs-evict-each-other`, which allows its first rehearsal 17 s | Failed, 26 s, 26 s | **Failed, 52 s, failed** | A minute for both | **No**. [The slowdown was cured](bugs/a-team-slowed-a-tiny-play.md) afterwards. |
 | The case `chance-floods-meet` | | [Not run again](overload-in-the-past.md) | | **No** |
 | Fresh plays against the plain scheduler, at 21e56846 | | 3,000 equal, 2,403 of them with drops | 3,000 | Yes |
 | The same with 209,000 to 393,000 resolvers | | 16 equal, ten of them with drops. The last four ran at 0107c77e. | Ten | Yes |

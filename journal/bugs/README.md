@@ -282,6 +282,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
+| [later-look-hid-a-helpers-restart-of-a-hold-down](later-look-hid-a-helpers-restart-of-a-hold-down.md) | A later observation hid a hold-down that a helper restarted |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-look-was-dropped](later-look-was-dropped.md) | A look later than its row was dropped |
 | [later-lost-state-kept-a-helpers-key](later-lost-state-kept-a-helpers-key.md) | A state that was later said to be lost kept a helper's key |
