@@ -20,4 +20,9 @@ A root whose sites are never frozen, and at most an hour apart, is affected only
 
 **What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Three plans in 1,300 differed so: a fetch met a hasty roll, a hold-down began a day later, and a failure lasted for another TTL.
 
+**Two scenarios changed.** The second fix put three clients in doubt that validated in the lab, each for the phase of the expiry. `any-site-is-expired` and `leaked-set-restarts-hold-down` now expect that. To see whether the rule could be narrower, both plans ran without it, with 40 pairs of each kind, three TTLs and either home.
+
+- A dnsmasq behind a BIND failed in all 240 cases with the frozen home, and in none with the other. We had guessed that BIND never keeps a set beyond its RRSIGs, but [it hands on one that expired in its cache](../choosing-upstreams.md). So that doubt is right, and the scenario's `validates` went by the home.
+- An Unbound behind an Unbound validated in all 480, so that doubt is needless. It stays, since equal tolerance is not enough to lift it. A cache with fixed anchors or without the key keeps the set for longer, and clocks, further caches and `forward_first` matter too.
+
 **Tests.** `TestNoResolverValidatesByItsHome` and `TestNoResolverValidatesByItsHomesShorterTTL`.
