@@ -77,7 +77,11 @@ type rehearsal struct {
 
 func rehearse(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
-	phases, shares, err := job.Run(t.Context(), engine.Options{Threads: 1 + job.Roster().Len()%3})
+	threads := 1 + job.Roster().Len()%3
+	if job.Roster().Len() > 256 { // Each may have to be replayed for its luck.
+		threads += 8
+	}
+	phases, shares, err := job.Run(t.Context(), engine.Options{Threads: threads})
 	if err != nil {
 		t.Fatal(err)
 	}

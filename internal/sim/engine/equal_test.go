@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"flag"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -196,15 +198,18 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 	phases, shares := rehearseBy(t, job, first, func(task *engine.Task) *engine.Result {
 		var sent engine.Task
 		transmit(t, task, &sent)
+		parts := make([]*engine.Result, sent.Shards().To)
+		err := parallel.Try(len(parts), func(position int) (err error) {
+			own, both := options, engine.Range{From: position, To: min(position+2, len(parts))}
+			own.Begin = func(next int) bool { return next == position } // as if the rest had been ceded
+			parts[position], err = job.Compute(t.Context(), &sent, both, own)
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
 		var total engine.Result
-		for position := sent.Shards().To - 1; position >= 0; position-- {
-			options.Begin = func(next int) bool { return next == position } // as if the rest had been ceded
-			part, err := job.Compute(t.Context(), &sent, engine.Range{
-				From: position, To: min(position+2, sent.Shards().To),
-			}, options)
-			if err != nil {
-				t.Fatal(err)
-			}
+		for _, part := range slices.Backward(parts) {
 			var received engine.Result
 			transmit(t, part, &received)
 			if err := total.Merge(&received); err != nil {
