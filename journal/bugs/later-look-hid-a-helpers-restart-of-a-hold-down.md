@@ -10,4 +10,6 @@ Found by: case 741000134 of `TestWithholdingAnyLifeGivesNoBetterVerdict`. It is 
 
 **Fix.** While an observation is awaited, a pending key is unsure after any fetch at which the helper would replace the anchors by a set without that key. A whole hold-down of other fetches settles it. 105 of those 200 are now `unknown`, and all validate under a sound root. A site that lags for less than the time between two probes can still go unnoticed, if the helper runs just then.
 
-The test is `TestALaterLookHidesNoHoldDownThatAHelperRestarted`. Nobody else has tried the fix.
+**Tried by somebody else,** on the real program: random plans with four programs, with and without a cache, each with the observation and without. 2 of 40 had a false `validates` before the fix, and none of 120 after it. But 2 of 24 with a freeze of over 45 days still had one. The doubt was renewed only while the key was pending, so it ended two hold-downs later although the site was still frozen. It is now renewed for as long as the key is unsure, and none of those 24 has one.
+
+The test is `TestALaterLookHidesNoHoldDownThatAHelperRestarted`.

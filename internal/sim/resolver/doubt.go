@@ -145,7 +145,7 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
 	f, pending := &r.forwarding, before.Pending|r.store.Pending
 	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.profile.UnverifiedResetsTimers && f.mayReject ||
-		r.helperMayDrop(pending, now))
+		r.helperMayDrop(pending|u.begun, now))
 	if racing {
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending
