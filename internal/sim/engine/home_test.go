@@ -124,3 +124,25 @@ steps: [{id: soon, at: 26d6h}, {id: late, at: 27d6h}]`, share)))
 		}
 	}
 }
+
+// The frozen site's set expires on day 13, and the other's is too large from day 11 on.
+func TestACacheOffersALargerSetBesideOneThatIsAboutToExpire(t *testing.T) {
+	for _, share := range []string{"99.9%", "0.1%"} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 14d
+zone: {dnskey_ttl: 48h, signature_validity: 13d, resign_every: 10d,
+  zsk: {algorithm: RSASHA256, rolls: [21d], overlap: 10d}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: %s, frozen: [{from: 3d, for: 99d}]}, {name: b}]
+steps: [{id: look, at: 12d22h}, {id: late, at: 12d23h}]`, share)))
+		people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 1, software: unbound}
+- {name: narrow, count: 9, software: unbound, upstream: isp, tcp: false, edns: 1100}
+- {name: wide, count: 2, software: unbound, upstream: isp}`)))
+		if got := run(t, newJob(t, p, people, 1))[1].Validates; got != 3 {
+			t.Errorf("with a share of %s, %d validate", share, got)
+		}
+	}
+}

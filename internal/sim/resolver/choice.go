@@ -238,13 +238,20 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 	case !r.atLeast(ZoneUntil, oldest, now, oldest.TTL):
 		return choice
 	case !r.atLeast(Expiration, oldest, now, oldest.TTL):
-		if !onlySound {
+		if !onlySound || r.sitesMayBeApart(now) && r.differInSize(sets) {
 			return choice
 		}
 	case r.sitesMayBeApart(now):
 		return choice
 	}
 	return Offers{}
+}
+
+// differInSize reports whether a narrow path could tell some sets apart.
+func (r *Resolver) differInSize(sets []offer) bool {
+	r.unrepeatable()
+	all := r.World.Sets
+	return slices.ContainsFunc(sets, func(o offer) bool { return all[o.set()].Bytes != all[sets[0].set()].Bytes })
 }
 
 // worth ranks replies.
