@@ -18,7 +18,7 @@ A root whose sites are never frozen, and at most an hour apart, is affected only
 
 **Not built.** Always keeping the worst valid reply would be one rule. But no reply is the worst: one expires sooner, and another has the longer TTL or lacks a ZSK. It would also move timers that every shortcut relies on.
 
-**What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Three plans in 1,300 differed so: a fetch met a hasty roll, a hold-down began a day later, and a failure lasted for another TTL.
+**What stays.** The home's copy still sets the hour of the next fetch, and a small resolver keeps the hour that it has drawn. Three plans in 1,300 differed so: a fetch met a hasty roll, a hold-down began a day later, and a failure lasted for another TTL. [An hour that an expiry sets](the-home-set-the-hour.md) is not drawn, and is now in doubt.
 
 **Two scenarios changed.** The second fix put three clients in doubt that validated in the lab, each for the phase of the expiry. `any-site-is-expired` and `leaked-set-restarts-hold-down` now expect that. To see whether the rule could be narrower, both plans ran without it, with 40 pairs of each kind, three TTLs and either home.
 

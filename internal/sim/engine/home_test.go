@@ -146,3 +146,38 @@ steps: [{id: look, at: 12d22h}, {id: late, at: 12d23h}]`, share)))
 		}
 	}
 }
+
+// The frozen site's set expires on day 13. All who hold that copy then fetch in step, and miss what others may meet.
+func TestNoResolverValidatesByAnHourThatItsHomeSet(t *testing.T) {
+	const (
+		direct = "{name: g, count: 40, software: dnsmasq}"
+		tiers  = `{name: top, count: 1, software: powerdns},
+			{name: isp, count: 1, software: knot, validation: 'off', upstream: top},
+			{name: box, count: 9, software: unbound, upstream: isp}`
+	)
+	for name, c := range map[string]struct {
+		ttl, roll, frozen, groups string
+		look, validate            int64
+	}{
+		"a ZSK is dropped early":   {"48h", "[17d], overlap: 78h", "220h", direct, 486, 0},
+		"it is dropped in time":    {"48h", "[17d], overlap: 9d", "220h", direct, 624, 40},
+		"the site has just thawed": {"6h", "[25d], overlap: 9d", "300h", tiers, 421, 0},
+		"it thawed a TTL ago":      {"6h", "[25d], overlap: 9d", "300h", tiers, 430, 10},
+	} {
+		for _, share := range []string{"99.9%", "0.1%"} {
+			p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 30d
+zone: {dnskey_ttl: %s, max_ttl: 8d, signature_validity: 13d, resign_every: 10d,
+  zsk: {algorithm: RSASHA256, rolls: %s}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, share: %s, frozen: [{from: 5d, for: %s}]}, {name: b}]
+steps: [{id: look, at: %dh}, {id: late, at: %dh}]`, c.ttl, c.roll, share, c.frozen, c.look, c.look+3)))
+			people := must.Have(population.Parse("people.yaml", []byte("groups: ["+c.groups+"]")))
+			if got := run(t, newJob(t, p, people, 1))[1].Validates; got != c.validate {
+				t.Errorf("if %s and it has a share of %s, %d validate, want %d", name, share, got, c.validate)
+			}
+		}
+	}
+}

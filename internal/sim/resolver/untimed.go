@@ -17,6 +17,7 @@ import (
 //   - One with keeps_probe_time may, after a restart, also probe at the hour that it had stored.
 //   - One with may_probe_when_static may probe although its anchors are fixed.
 //   - One that a change between two dates or a helper restarted on an unknown day has its timers at any hour.
+//     So has one that may or may not have held a lagging site's copy as that expired.
 //
 // Such a program may meet a fault of the root that the model's misses. So it and all below it are in doubt through
 // each fault, and for one TTL more. The doubt is entered in the Account, and changes no event.
@@ -103,6 +104,10 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 			if untimed.From < untimed.To && err == nil {
 				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
+		}
+		if f.retimedFrom = f.firstExpiry(w); f.retimedFrom < w.Lasts.To && err == nil {
+			untimed := keyset.Span{From: max(f.retimedFrom, w.Lasts.From), To: w.Lasts.To}
+			err = c.addHazards(w, untimed, append([]fetcher{f}, chain[at+1:]...), false, way, keeperOf)
 		}
 	}
 	return err

@@ -82,6 +82,21 @@ func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool) int64 {
 	return keyset.Never
 }
 
+// firstExpiry returns when a copy first expires that it may have from one of several sites, or keyset.Never. Whoever
+// holds that asks again in that very second. So its hour is no longer drawn, but set by the site that it last asked.
+func (f fetcher) firstExpiry(w *root.World) int64 {
+	first := keyset.Never
+	for _, then := range w.Worlds {
+		sites := then.SitesAskedBy(f.Behaviour)
+		for _, e := range then.Expiries(0, 0) {
+			if then.Lasts.From <= w.Lasts.From && sites>>e.Site&1 != 0 && sites != 1<<e.Site {
+				first = min(first, e.From)
+			}
+		}
+	}
+	return first
+}
+
 // firstRestart returns the first stop of any kind, or keyset.Never. One at random may come at any time.
 func (f fetcher) firstRestart() int64 {
 	if f.Restarts.MeanGap > 0 {

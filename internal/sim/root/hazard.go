@@ -55,6 +55,9 @@ func (w *World) findHazards() (hazards []Hazard) {
 			served := keyset.Span{From: last.From, To: w.Sets[i].From + w.Slowest}
 			hazards = append(hazards, Hazard{Span: served, Lingers: last.TTL, Stale: true, StaleFrom: last.ZoneUntil})
 		}
+		if h := w.earlyDrop(i); h.From < h.To {
+			hazards = append(hazards, h)
+		}
 		if h, brief := w.briefChange(i); brief {
 			hazards = append(hazards, h)
 		}
@@ -63,6 +66,17 @@ func (w *World) findHazards() (hazards []Hazard) {
 		}
 	}
 	return hazards
+}
+
+// earlyDrop describes a set that drops a ZSK whose data is still cached, until everybody has met it.
+// Its span is empty for any other.
+func (w *World) earlyDrop(i int) Hazard {
+	last, set := &w.Sets[i-1], &w.Sets[i]
+	if set.ZoneSince <= last.ZoneSince {
+		return Hazard{}
+	}
+	meeting := keyset.Span{From: set.From, To: min(w.GoneBy(i-1), set.ZoneSince+w.DataTTL)}
+	return Hazard{Span: meeting, Stale: true, StaleFrom: set.From}
 }
 
 // lastCopies describes what is left in caches of the set before one that adds a signer or is smaller.
