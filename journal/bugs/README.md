@@ -39,6 +39,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [amended-no-go-exited-0](amended-no-go-exited-0.md) | A no-go exited 0 if it was amended at the end of the wait |
 | [amendment-skipped-checks](amendment-skipped-checks.md) | An amendment skipped checks |
 | [amendments-reason-answered-for-lost-users](amendments-reason-answered-for-lost-users.md) | An amendment's own reason answered for the users that it took |
+| [an-expiring-copy-hid-a-larger-set](an-expiring-copy-hid-a-larger-set.md) | A copy that was about to expire hid a larger set |
 | [anchor-files-were-read-too-kindly](anchor-files-were-read-too-kindly.md) | Anchor files were read more kindly than their programs read them |
 | [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
 | [another-log-answered-for-a-posted-finding](another-log-answered-for-a-posted-finding.md) | Another log of its day answered for a posted finding |
@@ -632,6 +633,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
 | [the-future-cut-a-samples-series](the-future-cut-a-samples-series.md) | A phase's sampled load depended on the plan's end |
+| [the-home-set-the-hour](the-home-set-the-hour.md) | A resolver validated by an hour that its home had set |
 | [the-home-site-decided](the-home-site-decided.md) | A resolver validated by the luck of its home |
 | [the-rig-took-a-question-for-a-link](the-rig-took-a-question-for-a-link.md) | The fault rig took a worker's question for its link |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
