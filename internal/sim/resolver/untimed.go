@@ -105,7 +105,8 @@ func (c *Account) expectHazardsIn(w *root.World, b *population.Behaviour, cacheA
 				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
 		}
-		if f.retimedFrom = f.firstExpiry(w); f.retimedFrom < w.Lasts.To && err == nil {
+		f.retimedFrom = f.firstExpiry(w)
+		if f.retimedFrom < w.Lasts.To && err == nil {
 			untimed := keyset.Span{From: max(f.retimedFrom, w.Lasts.From), To: w.Lasts.To}
 			err = c.addHazards(w, untimed, append([]fetcher{f}, chain[at+1:]...), false, way, keeperOf)
 		}
