@@ -87,6 +87,25 @@ func TestACopyThatTakesThePlaceOfARegisteredOneIsNotRoutine(t *testing.T) {
 	}
 }
 
+func TestACopyWithoutAStateThatEndsARegisteredDoubtIsNotRoutine(t *testing.T) {
+	t.Parallel()
+	const (
+		copied    = "id,stated,source,observed_at,learned,updates,candidates\na,none,files,30d,K1 K2@11d,"
+		stateless = "id,stated,source,anchors,assumed,observed_at\na,none,configuration,K1 K2,updates,"
+		forwards  = `opaque,"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
+	)
+	for _, c := range []struct {
+		registered, date string
+		isRoutine        bool
+	}{{forwards, "30d", false}, {"opaque,", "30d", false}, {forwards, "31d", true}, {"automatic,", "30d", true}} {
+		was, is := after(t, copied+c.registered), after(t, copied+c.registered, stateless+c.date)
+		got := must.Have(population.Compare(t.Context(), bind(was), bind(is)))
+		if (len(got.NotRoutine) == 0) != c.isRoutine {
+			t.Errorf("after %s and a copy at %s, what is not routine is %v", c.registered, c.date, got.NotRoutine)
+		}
+	}
+}
+
 func TestWithholdingTheStateOfALaterCopyClearsNoTime(t *testing.T) {
 	t.Parallel()
 	const (

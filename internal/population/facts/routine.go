@@ -102,9 +102,11 @@ func (f *Fact) bit() value.FieldSet {
 
 // displaces reports whether a copy of a host's files takes a setting from a registered copy of the same date.
 // Between two updates both values would count, so this is a retraction.
+// An assumption takes no setting, except that it ends any other way of updating than the one assumed.
 func (f *Fact) displaces(own Fact) bool {
+	takes := f.Value != "" || f.Field == value.Updates && own.Value != automatic
 	return own.Turn == turnRegistered && f.Turn == 0 && own.Field == f.Field && !f.isLook() &&
-		f.Field != value.Assumed && own.Value != "" && f.Value != "" && (own.Value != f.Value || own.With != f.With) &&
+		f.Field != value.Assumed && own.Value != "" && takes && (own.Value != f.Value || own.With != f.With) &&
 		own.isCopied() && f.isCopied() && !own.lacksOnlyState() && own.Dates.sharedWith(f.Dates) != ""
 }
 
