@@ -98,7 +98,7 @@ func (s *Sources) groupByPrefix(ctx context.Context) map[netip.Prefix][]int {
 		if hasRow[source].Load() {
 			continue
 		}
-		if address, err := netip.ParseAddr(name); err == nil {
+		if address, err := netip.ParseAddr(PlainID(name)); err == nil {
 			prefix := PrefixOf(address.Unmap())
 			groups[prefix] = append(groups[prefix], source)
 		}

@@ -20,9 +20,19 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// PlainID returns the spelling that all ways to write one address, host name or accented name share.
+// PlainID returns the spelling that all ways to write one address, prefix, host name or accented name share.
 func PlainID(id string) string {
 	id = norm.NFC.String(id)
+	if last := len(id) - 1; last > 0 && id[0] == '[' && id[last] == ']' {
+		if address, err := netip.ParseAddr(id[1:last]); err == nil {
+			return address.Unmap().String()
+		}
+	}
+	if strings.Contains(id, "/") {
+		if prefix, err := netip.ParsePrefix(id); err == nil {
+			return prefix.String() // A host's bits stay, since they may tell two hosts of one network apart.
+		}
+	}
 	if strings.Contains(id, ":") {
 		address, err := netip.ParseAddr(id)
 		if plain := address.Unmap().AppendTo(make([]byte, 0, 64)); err == nil && string(plain) != id {

@@ -24,6 +24,20 @@ func TestAHostNameIsOneInEverySpelling(t *testing.T) {
 	}
 }
 
+func TestAnAddressOrAPrefixIsOneInEverySpelling(t *testing.T) {
+	for _, c := range []struct{ known, other, source string }{
+		{"[2001:db8::1]", "2001:db8::1", "2001:DB8::1"},
+		{"2001:db8::1", "[2001:DB8::1]", "[2001:db8::1]"},
+		{"2001:db8::/64", "2001:DB8:0::/64", "[2001:db8::1]"},
+		{"[192.0.2.1]", "192.0.2.1", "192.0.2.1"},
+	} {
+		r := after(t, "id\n"+c.known)
+		_, _, err := r.Revise(t.Context(), populationtest.Revision("id,tcp\n"+c.other+",false"))
+		signalled, _ := revise(t, testPlan(), r, "id,source,anchors,observed_at\n"+c.source+",signal,K1,3d")
+		same(t, []any{c.known, true, 1}, []any{c.known, err != nil, signalled.Len()})
+	}
+}
+
 func TestAnOwnerIsOneInEitherUnicodeForm(t *testing.T) {
 	const rows = "id,owner,group\na,caf\u00e9,\nb,cafe\u0301,\nc,,cafe\u0301"
 	for _, owner := range []string{"caf\u00e9", "cafe\u0301"} {
