@@ -93,7 +93,8 @@ func (r *reader) joinGroups() {
 	}
 }
 
-// matchSignals gives each dated signal the id of the resolver that its source is.
+// matchSignals gives each dated signal the id of the resolver that its source is. It refuses one that fits two, since
+// the other would not hear of it.
 func (v *reviser) matchSignals(ctx context.Context) error {
 	known, strangers := finder{roster: v.from, listed: true}, map[string][]*inventory.Row{}
 	for i := range v.news {
@@ -108,18 +109,26 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 		}
 	}
 	names, matched := slices.Collect(maps.Keys(strangers)), false
+	isTaken := make([]bool, len(names))
+	var refusal error
 	err := v.from.Sources(ctx, names, nil).Each(ctx, func(source int, listing *Shard, i int) {
 		id := string(listing.AppendID(nil, i))
 		for _, r := range strangers[names[source]] {
 			if r.Given&(1<<value.Users) == 0 || PlainID(id) == names[source] { // A prefix keeps its users.
+				if isTaken[source] && r.ID != id && refusal == nil {
+					refusal = fault.BadInputf("the signal of %s fits both %s and %s", input.Quote(names[source]),
+						input.Quote(min(r.ID, id)), input.Quote(max(r.ID, id))).
+						At(v.files[r.File], int(r.Line)).WithFix("give it the id of the resolver that sent it")
+				}
 				r.ID, matched = id, true
 			}
 		}
+		isTaken[source] = true
 	})
 	if matched {
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
-	return err
+	return cmp.Or(err, refusal)
 }
 
 // matchRetractions gives a retracted signal the id of its prefix, if it went there before its address had a row.

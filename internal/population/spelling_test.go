@@ -38,6 +38,19 @@ func TestAnAddressOrAPrefixIsOneInEverySpelling(t *testing.T) {
 	}
 }
 
+func TestASignalThatFitsTwoRowsGoesToNeither(t *testing.T) {
+	const signal = "id,source,anchors,observed_at\n192.0.2.9,signal,K1,3d"
+	for rows, isRefused := range map[string]bool{
+		"192.0.2.0/24\n192.0.2.7/24":              true,
+		"192.0.2.7/24\n192.0.3.7/24":              false,
+		"192.0.2.0/24\n192.0.2.7/24\n192.0.2.9":   false,
+		"192.0.2.0/24\n192.0.2.7/24\n[192.0.2.9]": false,
+	} {
+		_, _, err := after(t, "id\n"+rows).Revise(t.Context(), populationtest.Revision(signal))
+		same(t, []any{rows, isRefused}, []any{rows, err != nil})
+	}
+}
+
 func TestAnOwnerIsOneInEitherUnicodeForm(t *testing.T) {
 	const rows = "id,owner,group\na,caf\u00e9,\nb,cafe\u0301,\nc,,cafe\u0301"
 	for _, owner := range []string{"caf\u00e9", "cafe\u0301"} {
