@@ -208,7 +208,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 			was = event{is.Fact, e.at}
 		}
 		if d.differ(was.Fact, is.Fact) {
-			if was.keepsItsTime(len(values) > 0) {
+			if was.isDefinite() || len(values) > 0 && was.showsUnknown() {
 				values = append(values, earlierValue{was.at, e.at, field, was.Value})
 			}
 			was.at = e.at
@@ -259,14 +259,11 @@ func (f *Fact) isDefinite() bool {
 	return f.Field != value.Updates || f.Value != opaque || f.fixesAnchors()
 }
 
-// keepsItsTime reports whether a later value leaves a fact standing for the past. A doubt does so if it has no
-// candidates, and either stands for files that were not understood or follows a definite value.
-func (f *Fact) keepsItsTime(followsValue bool) bool {
-	if f.isDefinite() {
-		return true
-	}
+// showsUnknown reports whether an opaque fact stands for files that were not understood.
+// After a definite value that is a change, so a later one does not clear its time.
+func (f *Fact) showsUnknown() bool {
 	ways, _ := waysIn(f.With)
-	return len(ways) == 0 && (f.isCopied() || followsValue && f.Source != Signal)
+	return len(ways) == 0 && f.Source != Signal
 }
 
 // commonDefaults has the defaults that a row can spell out, and that are the same for all software.

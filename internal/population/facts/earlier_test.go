@@ -192,8 +192,8 @@ func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
 	if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
 		t.Errorf("it %s", got)
 	}
-	if got := verdicts(t, after(t, unbound, doubt, later)); got != "unknown validates" {
-		t.Errorf("without the copy before, it %s", got)
+	if got := verdicts(t, after(t, unbound, doubt, later)); got != healthy {
+		t.Errorf("a better copy leaves it %s", got)
 	}
 }
 

@@ -123,21 +123,3 @@ func TestWithholdingTheStateOfALaterCopyClearsNoTime(t *testing.T) {
 		}
 	}
 }
-
-func TestALaterCopyClearsNoTimeOfAnUnreadFirstOne(t *testing.T) {
-	t.Parallel()
-	const (
-		copied    = "id,source,updates,learned,observed_at\na,"
-		whole     = copied + "files,automatic,K1 K2,"
-		stateless = "id,source,anchors,assumed,observed_at\na,configuration,K1 K2,updates,"
-	)
-	for _, c := range []struct{ first, later string }{
-		{"files,opaque,K1 K2,60d", whole}, {"configuration,opaque,,60d", whole}, {"configuration,opaque,,60d", stateless},
-	} {
-		for date, want := range map[string]string{"110d": "unknown validates", "70d": healthy} {
-			if pop := after(t, unbound, copied+c.first, c.later+date); verdicts(t, pop) != want {
-				t.Errorf("after %s and %q it %s, as\n%s", c.first, c.later+date, verdicts(t, pop), written(t, pop))
-			}
-		}
-	}
-}

@@ -24,9 +24,6 @@ func (d *derivation) settings() {
 	}
 	if f := d.latest[value.Updates]; f != nil {
 		d.row[value.Candidates] = f.With
-		if !f.isDefinite() && f.isCopied() && d.unknown[value.Updates] != nil { // An assumption may end the doubt.
-			d.replaced |= 1 << value.Updates
-		}
 	}
 	if d.unknown[value.Software] != nil && d.registered == nil && d.row[value.Software]+d.row[value.Updates] == "" {
 		d.row[value.Updates] = opaque
