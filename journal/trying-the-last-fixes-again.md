@@ -18,7 +18,7 @@ Somebody who had written none of them tried six fixes of wrong answers on the re
 
 ## What is left
 
-- **A host's first good copy matters for its past.** If a host is first known by an opaque copy, a later answer settles its past too. If a good copy with its state came first or on that date, the past stays in doubt. So withholding that state, or that whole copy, turns `unknown` into `validates` before the later copy. That is 24 of 1,200 pairs after the fix. Curing it means that no later answer settles the past, which would leave every host in doubt whose first import lacked a file.
+- **A host's first good copy matters for its past.** If a host is first known by an opaque copy, a later answer settles its past too. If a good copy with its state came first or on that date, the past stays in doubt. So withholding that state, or that whole copy, turns `unknown` into `validates` before the later copy. That is 24 of 1,200 pairs after the fix. It is [a wrong answer, and still open](bugs/later-copy-cleared-an-unread-first-one.md).
 - **An update still outranks a registered copy of its date** in the verdicts. The gate now asks for a reason.
 - **The home still moves the hour of a fetch,** and with it a failure's start or end by up to a TTL, across a checkpoint. That is the other 6 of the 510 plans.
 - **Not tried:** [a forwarder that lacked a key](bugs/a-forwarder-lacked-a-key-anyway.md) in a play that was cut short.
@@ -26,3 +26,17 @@ Somebody who had written none of them tried six fixes of wrong answers on the re
 ## Wrong guesses
 
 30 healthy hosts seemed to be `unknown`. The generator had dated their state files months before the copy, so the importer was right that they may be stuck. Caches with `validation: off` were at first counted as healthy inputs that fail.
+
+## A third try
+
+Somebody else then tried the fix for registered copies, and the ids that count as others, on the real program.
+
+| Tried | Result |
+|---|---|
+| All 529 pairs of 23 imports of one date, the first registered. In 132, the host did better than after two updates. | 11 of those were routine, and [are no longer](bugs/stateless-copy-displaced-a-registered-one.md). In one, the host validated and `revoke` needed no reason. |
+| A new `--population` with an unread copy, after a good update of its date | It is refused. |
+| Each of the 23 imports sent again | All are routine. |
+| A healthy host imported again on the day of its registration, with other users, a newer state, or a state on one side only | No reason is needed. |
+| An address in brackets, in the row or in the log | [It hid the resolver](bugs/address-in-brackets-lost-its-signals.md), and is fixed. |
+| A prefix with a host's bits | Alone it gets its signals. [Beside another row of that prefix it took them](bugs/signal-went-to-one-of-two-rows.md), which is fixed. |
+| The healthy record of two years with daily imports, at 74faeb5c | Not finished: it was stopped on day 258 of 732, after 23 minutes on a crowded machine. Until then every amendment was routine, none was a turn, and every phase was a `go`. |
