@@ -32,6 +32,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |
 | [added-users-hid-a-doubt](added-users-hid-a-doubt.md) | Added users hid a later doubt within a grace |
+| [address-in-brackets-lost-its-signals](address-in-brackets-lost-its-signals.md) | An address in brackets lost its signals |
 | [addresses-were-merged-by-their-form](addresses-were-merged-by-their-form.md) | Addresses were merged by their form, and the server became a resolver |
 | [advice-does-not-save](advice-does-not-save.md) | A resolver still failed after "what would have saved it" |
 | [amended-forecast-blocked-its-step](amended-forecast-blocked-its-step.md) | Amending the branch that a dry run had left blocked the real step |
@@ -280,6 +281,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [late-write-got-an-older-namesakes-answer](late-write-got-an-older-namesakes-answer.md) | A late write got the answer that d9cac0c3 gave to a namesake |
 | [late-write-was-answered-with-a-namesake](late-write-was-answered-with-a-namesake.md) | A late write changed a namesake, or was answered with it |
 | [later-copy-cleared-a-forwarder](later-copy-cleared-a-forwarder.md) | A later copy cleared a forwarder that nobody had identified |
+| [later-copy-cleared-an-unread-first-one](later-copy-cleared-an-unread-first-one.md) | A later copy clears the time of an unread first one |
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
@@ -575,6 +577,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signal-logs-were-misread](signal-logs-were-misread.md) | Logs of signals lost tags and sources without a word |
 | [signal-put-helpers-key-in-image](signal-put-helpers-key-in-image.md) | A signal put a helper's key into the image |
 | [signal-replaced-more-than-the-keys](signal-replaced-more-than-the-keys.md) | A row of `import signals` replaced more than the keys |
+| [signal-went-to-one-of-two-rows](signal-went-to-one-of-two-rows.md) | A signal went to one of two rows |
 | [signalled-key-was-put-on-a-read-only-disk](signalled-key-was-put-on-a-read-only-disk.md) | A signalled key was put on a read-only disk |
 | [signalled-keys-went-into-the-image](signalled-keys-went-into-the-image.md) | Signalled keys were taken to be in the image |
 | [signals-lost-their-earlier-days](signals-lost-their-earlier-days.md) | `import signals` dropped the days on which a source lacked a key |
@@ -614,6 +617,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
 | [stated-estimates-had-no-past](stated-estimates-had-no-past.md) | Stated restarts, sites, MTUs and TTL caps had no past |
+| [stateless-copy-displaced-a-registered-one](stateless-copy-displaced-a-registered-one.md) | A copy without its state displaced a registered one |
 | [status-missed-a-moved-node](status-missed-a-moved-node.md) | `status` showed a moved node as down for good |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |

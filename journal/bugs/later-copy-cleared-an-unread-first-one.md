@@ -10,7 +10,7 @@
 
 **Cause.** In `earlierValues`, a doubt keeps its time [only after a definite value](later-row-cleared-opaque-time.md). A first one counts as ignorance, which a later answer settles for all time. And if the later copy has no state, `updates` seems never to have changed, so no past is derived at all.
 
-**Tried.** Commit 56a43dbf lets any copy that is opaque without candidates keep its time, and derives a past after an assumption too. Of 1,200 pairs, 3 then did better with a state withheld, where 24 of another 1,200 had. The 252 healthy hosts among them still validated. But the importer's long tests refuse it:
+**Tried.** Commit 9a7a3e1c lets any copy that is opaque without candidates keep its time, and derives a past after an assumption too. Of 1,200 pairs, 3 then did better with a state withheld, where 24 of another 1,200 had. The 252 healthy hosts among them still validated. But the importer's long tests refuse it:
 
 - An entry without a setting puts all earlier time in doubt, and so hides a failure. A host with fixed old anchors and an unknown setting went from `fails` to `unknown`, in `TestNoCopyErasesALookOrPassesForOne`. A second of its series went from `validates` to `unknown`.
 - In one series of `TestACopyWithoutItsStateNeverHelps`, a stuck host went from `fails` to `unknown`, which is just what that test forbids.
