@@ -32,7 +32,14 @@ The moved `branch` took 86, 86 and 71 core-seconds, after first rehearsals of 44
 | Its `observe --save` | 5.9, 6.3, 5.8 | 30 |
 | The nodes' part of eight reports | 0.2, 0.2, 0.2 | 0.2 for each replica |
 
-The wait for one row is still 1.2 to 1.4 s. The likely cause is [the pass that finds who is exposed to luck](bugs/a-thin-margin-outran-the-search-for-luck.md). It reads every row whenever a cache could use up the margin, and is not revised after an update, as the largest stakes are. That comes from reading the code: it was not profiled, and nothing has been tried. The profiles below lack it.
+The wait for one row is still 1.2 to 1.4 s. The profiles below lack the check of luck, so 9720917f was profiled again: one run with 500,000 rows, on a crowded machine and without profile-guided optimisation. **The check is 38% of one row, and 22% of the second day's update.**
+
+| Part | Of one row's 11.2 core-seconds | Of the update's 20.2 | What would cure it |
+|---|--:|--:|---|
+| [`summon`](bugs/a-thin-margin-outran-the-search-for-luck.md), which reads every row whenever a cache could use up the margin | 19% | 11% | Revise the rolls from the changed rows, as the largest stakes are. They also depend on each margin and on the caches' stakes, so a kept roll must cover a thinner margin. |
+| The replays, `luckCheck.do` | 18% | 11% | Let `summon` hand on the resolvers that it has drawn. `drawStake` loads a whole shard for one of them, which is half of this part. |
+
+Over half of the two is `Roster.Shard`, which builds a shard again once the collector has taken it. The guess that `summon` alone was the cause was half right. Another 19% of one row is the census's count of seconds. No older build was profiled beside it, so the check is not shown to be the whole rise. Neither cure was tried.
 
 ## Sixty days
 

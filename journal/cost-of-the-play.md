@@ -69,7 +69,11 @@ These are of 74faeb5c, in three further turns on a quiet host. The README's exam
 | The first rehearsal of `runs-evict-each-other`: 100 resolvers at 64 sites, on four threads in 96 MiB | 11.5, 11.5, 11.6; 13 | **17.2, 20.7, 19.5; 63 to 75** |
 | `expired-copies`, with ample capacity | 41.0, 44.4, 41.1; 1,200 to 1,300 | **Stopped at 60 each time; over 1,800** |
 
-Neither was profiled, nor was `random-71007`. The first now keeps nearly four threads busy where it used one, which suggests [the team that spins](wait-of-the-play.md#what-each-change-gained) between brief rounds.
+The first came of [a team that spun](bugs/a-team-slowed-a-tiny-play.md), and is cured. The second and `random-71007` were profiled in 9720917f and 2c2f673d, side by side. Each pair ran once, on three threads of a crowded machine and without profile-guided optimisation.
+
+**`expired-copies` pays for the doubt about a site that is behind** (c35a9b4b). With all 1,100 caches and 6,000 other resolvers, it takes 17.0 core-seconds against 12.1. `Account.expectHazards` is 16% of the profile, or 2.7 of the 4.9 more. The lives take 1.2 more, and the tallies 0.7. For each resolver, and each cache on its way, `addExpiries` lists the expiries of a set that is signed every two days. That is half of it, and sorting the list is the rest. The cure is to keep each cache's expiries and merge them in order, which could save up to that 16%. It was not tried.
+
+**`random-71007` was not slower when run again.** At full size, both builds played the same events. The new one reached day 103 in 168 core-seconds against 162, and the storm's 99 millionth event in 517 against 652. Its passes of verdicts beside that storm take 97 core-seconds against 37, and end with the news that a no-go is certain. That is 2 s of 32 cores, so it does not explain 14. The ratio of 0.5 stands unexplained, since it was not repeated on 32 threads.
 
 ## What stands in the way
 
