@@ -25,7 +25,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.
-- `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md).
+- `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md). Three threads did not repeat that. `expired-copies` takes 1.4 times as long, since each resolver lists the expiries for itself.
+- The check of luck makes an update of one row [cost about three times what it did](asking-again.md). Its rolls could be revised for the changed rows.
 - [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
 - [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts, and the census is added up on the coordinator.
 - [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower. So is one whose site was [short long before the start](overload-in-the-past.md).
