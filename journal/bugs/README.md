@@ -23,6 +23,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-retired-sites-bad-data-was-forgotten](a-retired-sites-bad-data-was-forgotten.md) | Two more things outlasted a layout |
 | [a-samples-peak-was-marked-exact](a-samples-peak-was-marked-exact.md) | A sample's peak was marked exact |
 | [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
+| [a-stand-in-seemed-stalled](a-stand-in-seemed-stalled.md) | A test's coordinator seemed to have stalled |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
 | [a-team-slowed-a-tiny-play](a-team-slowed-a-tiny-play.md) | A team of helpers slowed a tiny play |

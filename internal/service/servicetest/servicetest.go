@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"halvard.example/rollcall/internal/journal"
@@ -52,16 +53,22 @@ type Cluster struct {
 
 	// shares holds those of each phase by the inputs that gave them.
 	shares sync.Map
+	// following is set while Follow computes. A wait goes on for so long, as it does for a real coordinator.
+	following atomic.Bool
 }
 
 // New returns a cluster without runs.
 func New() *Cluster {
 	c := &Cluster{Store: journaltest.New()}
-	c.Local = service.NewLocal(service.Config{
-		Store: c.Store, Compute: Coordinator{c},
-		Survey: func(context.Context) service.Status { return service.Status{} },
-	})
+	c.Local = service.NewLocal(service.Config{Store: c.Store, Compute: Coordinator{c}, Survey: c.survey})
 	return c
+}
+
+func (c *Cluster) survey(context.Context) (status service.Status) {
+	if c.following.Load() {
+		status.Nodes = []service.Node{{Name: "coordinator-1", Role: "coordinator", Up: true, Computing: true}}
+	}
+	return status
 }
 
 // Compute claims a run, computes all its phases and offers their reports.
@@ -83,7 +90,9 @@ func (c *Cluster) Follow(t testing.TB) {
 		for ctx := t.Context(); ctx.Err() == nil; changes, _ = c.Store.Changes(ctx, changes.Version) {
 			for _, run := range changes.Runs {
 				if run.Pending() {
+					c.following.Store(true)
 					_, _ = c.compute(ctx, run.Name) // A write that overtakes it is among the next changes.
+					c.following.Store(false)
 				}
 			}
 		}
