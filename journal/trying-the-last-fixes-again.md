@@ -40,3 +40,29 @@ Somebody else then tried the fix for registered copies, and the ids that count a
 | An address in brackets, in the row or in the log | [It hid the resolver](bugs/address-in-brackets-lost-its-signals.md), and is fixed. |
 | A prefix with a host's bits | Alone it gets its signals. [Beside another row of that prefix it took them](bugs/signal-went-to-one-of-two-rows.md), which is fixed. |
 | The healthy record of two years with daily imports, at 74faeb5c | Not finished: it was stopped on day 258 of 732, after 23 minutes on a crowded machine. Until then every amendment was routine, none was a turn, and every phase was a `go`. |
+
+## A fourth try
+
+Somebody else then tried the three fixes of the third try on the real program. Two of them broke, and both are open.
+
+| Fix | Inputs | Result |
+|---|---|---|
+| [A copy without its state](bugs/stateless-copy-displaced-a-registered-one.md) | All 289 pairs of 17 imports of BIND, Knot Resolver and PowerDNS of one date, the first registered | Held. In 80 the host did better than after two updates, and none of those was routine. |
+| | Each import sent again, and 4 healthy pairs with a state on one side only | All are routine, and those 4 need no reason. |
+| [Brackets](bugs/address-in-brackets-lost-its-signals.md) and [two rows](bugs/signal-went-to-one-of-two-rows.md) | 26 sets of ids with a signal that lacks K2, each saved by `observe` and imported | In 19, both ways needed a reason, or the import was refused. In 2, the import missed the large row. In 1, the signal named the small row's prefix, and rightly went there. The other 4 have spellings that count as other ids. |
+| | 15 of them with a healthy signal, both ways | None needs a reason. In 4 the import fits two rows, and is refused as intended. |
+| | 21 records of 2c2f673d with such ids | All open. 15 take `--new-model` with the same verdicts, and then an update. **6 take neither.** |
+
+**An earlier record cannot be carried over if an update added a second spelling.** With 2c2f673d, register `2001:db8::1`, and add `[2001:db8::1]` with `amend --update`. This release's `amend --new-model` then exits 2: `the run's population: "[2001:db8::1]" is new, but the run has "2001:db8::1"`. So does `--update`, and `step` and `verdicts` ask for the new model. Neither `--population` nor `--retract` helps. Reports, the journal and backups still work.
+
+- The same happens with two spellings of an IPv6 prefix, and if that release only imported a signal of `2001:db8::1` for a row in brackets.
+- These records were carried over before the fix for brackets. A host name beside its `xn--` form was already refused in this way.
+- The message is that of `checkSpellings`, which thus also judges rows that the run already has.
+- The way out is to give the run, with 2c2f673d, a `--population` that has both rows or only the first. It then takes `--new-model`, and the next irreversible step needs a reason.
+
+**A signal with exactly the id of one spelling misses the other.** Register `other` with 1,000 users, `2001:db8::1` with 1 and `[2001:db8::1]` with 500, all with K1 and K2. Import the signal `2027-05-05 2001:db8::1 18545`, which lacks K2. It is not refused, only the small row hears of it, and `revoke` needs no reason. `matchSignals` looks for two rows only if no row has the signal's exact id. The same log saved by `observe` does need a reason. One update may also add both spellings. 2c2f673d behaves alike, with upper and lower case too.
+
+Also seen:
+
+- `[2001:db8::]/64`, `::ffff:192.0.2.0/120` and an address with a port, in the row or in the log, count as other ids. Their signals miss the row, and `revoke` needs no reason.
+- A signal that 2c2f673d gave to the smaller of two rows stays there after `--new-model`.
