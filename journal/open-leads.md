@@ -34,6 +34,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **The gate**
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
+- If two spellings of one address were registered as two rows, an imported signal goes only to the one that has its very id. `observe --save` counts it for both. An id with a port, a prefix in brackets and `::ffff:192.0.2.0/120` [match no signal](trying-the-last-fixes-again.md), so their lack of a key does not reach the gate.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - A newcomer that is sent while reports are awaited counts as a turn, and so costs a needless reason.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.

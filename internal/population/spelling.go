@@ -192,10 +192,11 @@ func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
 }
 
 // checkSpellings refuses a newcomer that is a known resolver in another spelling, whose facts it would take away.
+// One that is carried over is no newcomer, even if its release knew fewer spellings.
 func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 	var newcomers []string
 	for _, c := range changes {
-		if c.Added {
+		if _, isCarried := v.carried[c.ID]; c.Added && !isCarried {
 			newcomers = append(newcomers, c.ID)
 		}
 	}

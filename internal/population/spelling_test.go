@@ -51,6 +51,19 @@ func TestASignalThatFitsTwoRowsGoesToNeither(t *testing.T) {
 	}
 }
 
+// An earlier release took the second spelling for a newcomer, so its record has that among the facts of updates.
+func TestTwoSpellingsThatARunAlreadyHasAreCarriedOver(t *testing.T) {
+	for first, second := range map[string]string{
+		"2001:db8::1": "[2001:db8::1]", "2001:db8::/64": "2001:DB8:0::/64", "caf\u00e9.example": "xn--caf-dma.example",
+	} {
+		carried, err := after(t, "id\n"+first).CarryFactsOf(t.Context(), after(t, "id\nx|id,users\n"+second+",2"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		same(t, 2, carried.Manifest.Len())
+	}
+}
+
 func TestAnOwnerIsOneInEitherUnicodeForm(t *testing.T) {
 	const rows = "id,owner,group\na,caf\u00e9,\nb,cafe\u0301,\nc,,cafe\u0301"
 	for _, owner := range []string{"caf\u00e9", "cafe\u0301"} {

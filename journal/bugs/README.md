@@ -662,6 +662,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [tutorials-site-got-no-query](tutorials-site-got-no-query.md) | A site in the test of the watch guide sometimes got no query |
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
 | [two-sound-looks-ended-approvals](two-sound-looks-ended-approvals.md) | Two sound looks at once ended the approvals |
+| [two-spellings-stranded-a-record](two-spellings-stranded-a-record.md) | Two spellings of one id kept a record from being carried over |
 | [two-starts-in-one-second](two-starts-in-one-second.md) | A second's load depended on its own drops |
 | [unbound-dropped-a-ninth-signature](unbound-dropped-a-ninth-signature.md) | Unbound dropped a ninth signature |
 | [unbound-kept-an-early-key](unbound-kept-an-early-key.md) | An Unbound kept a key that was shipped over a year before its publication |
