@@ -288,6 +288,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
 | [later-look-hid-a-helpers-restart-of-a-hold-down](later-look-hid-a-helpers-restart-of-a-hold-down.md) | A later observation hid a hold-down that a helper restarted |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
+| [later-look-hid-an-early-revocation](later-look-hid-an-early-revocation.md) | A later look hides a revocation that came too early |
 | [later-look-was-dropped](later-look-was-dropped.md) | A look later than its row was dropped |
 | [later-lost-state-kept-a-helpers-key](later-lost-state-kept-a-helpers-key.md) | A state that was later said to be lost kept a helper's key |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |

@@ -1,0 +1,38 @@
+package resolver_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/verdict"
+)
+
+// A is revoked while B is still pending, so the Unbound fails until its repair. It is then seen with B.
+func TestALaterLookHidesNoAnchorThatWasRevokedTooEarly(t *testing.T) {
+	const planText = `
+start: 2027-01-01
+end: 120d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps:
+  - {id: publish, at: 1d, publish: [B]}
+  - {id: switch, at: 5d, sign: [B]}
+  - {id: revoke, at: 9d, revoke: [A]}
+  - {id: later, at: 60d}
+`
+	const people = "groups: [{name: g, count: 1, software: unbound, repair_after: 100d%s}]"
+	_, whole := verdictsOf(t, planText, fmt.Sprintf(people, ""))
+	_, observed := verdictsOf(t, planText, fmt.Sprintf(people, ", observed_at: 115d, learned: [B]"))
+	if got := whole["later"][0].Verdict; got != verdict.Fails {
+		t.Fatalf("unobserved, its verdict is %v", got)
+	}
+	var wrong error
+	hidden := errors.New("it fails, but validates once it is observed later")
+	if observed["later"][0].Verdict == verdict.Validates {
+		wrong = hidden
+	}
+	known.Issue(t, wrong, hidden)
+}
