@@ -1,6 +1,6 @@
 # Which promises a recorded history has checked, at the end
 
-The numbers P1 to P151 are those of [the first check](promises-of-model-7.md). This one was made by somebody who wrote none of the system, with new scripts, on real processes. **The histories ran on f9e0fc52, and the power cuts on c664b0f5.** No history showed a lost write, a fork, a stale read, a wrong report or an irreversible step that passed wrongly. But **two of the 21 parts did not pass**:
+The numbers P1 to P151 are those of [the first check](promises-of-model-7.md). This one was made by somebody who wrote none of the system, with new scripts, on real processes. **The histories ran on f9e0fc52, and the power cuts on c664b0f5.** No history showed a lost write, a fork, a stale read, a wrong report or an irreversible step that passed wrongly. But **two of the 22 parts did not pass**:
 
 - In one run of G, three dry runs of a step raced a write and fitted no single state. Two were refused for "another seal", although they named none: the command fetches the seal, and the write came just after. That breaks P43. The third passed, rightly for the earlier state, but listed the objection that came with the write. Nothing was saved. Neither is fixed, and [the guarantees](../docs/reference/guarantees.md#steps-and-reports) now say both.
 - `TestDistantReplicas` had no step acknowledged at 600 ms, with about 150 busy processes on 32 cores. It passed on the same seed when it was run again at about 110. Neither record had a violation.
