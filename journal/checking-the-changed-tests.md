@@ -17,6 +17,8 @@ The first version stretched every schedule but the first, which loosened the fau
 
 Since ca337cde the twelve old schedules come first, unchanged, and one at full pace follows a step of the stretched ones. So every old fault and check stands.
 
+**The old demand was restored afterwards.** The test fails again if its twelve dense schedules have no step, and the stretched ones then only add to the record. So five of the six distant runs that had passed would fail, with no violation. It was not run at a distance after that change.
+
 | Other change | Finding |
 |---|---|
 | No `-round-trip` | The draws, times and demands are the same. After one audit has run out of patience the others are still tried, and the test fails as before. |

@@ -4,7 +4,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The journal**
 
-- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` then gets one only from [faults that are further apart](schedules-at-a-distance.md), which is [a weaker demand](checking-the-changed-tests.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
+- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` mostly fails for want of one, and gets it only from [faults that are further apart](schedules-at-a-distance.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate.
 - At 200 ms, with 1% loss and a slow disk, a failover can still take over 3 s: after several lost packets, or when [an entry of the lost leader comes a second late](bugs/late-heartbeat-split-the-election.md). `remedy` takes about 12 round trips for each trial, and `amend --update` 33 from a region without a replica.
@@ -35,6 +35,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
 - If two spellings of one address were registered as two rows, an imported signal goes only to the one that has its very id. `observe --save` counts it for both. An id with a port, a prefix in brackets and `::ffff:192.0.2.0/120` [match no signal](trying-the-last-fixes-again.md), so their lack of a key does not reach the gate.
+- A step's dry run that races a write can be refused for "another seal" although it named none, or pass and list the write's objection. [The last check of the promises](promises-at-the-end.md) saw that three times, with nothing saved.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - A newcomer that is sent while reports are awaited counts as a turn, and so costs a needless reason.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.
@@ -86,6 +87,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
 - Nobody else has tried the very last fixes: those of [the third try of the gate](trying-the-last-fixes-again.md), [an hour that the home set](bugs/the-home-set-the-hour.md), [an expiring copy](bugs/an-expiring-copy-hid-a-larger-set.md), the second part of [a helper's restart of a hold-down](bugs/later-look-hid-a-helpers-restart-of-a-hold-down.md), [a lenient cache's home](bugs/a-lenient-caches-home-decided.md), [a forwarder that lacked a key](bugs/a-forwarder-lacked-a-key-anyway.md), [the exact peak](bugs/a-samples-peak-was-marked-exact.md), and the last four kinds that are [replayed for luck](bugs/a-thin-margin-outran-the-search-for-luck.md). No test fails without the check of sizes in `findQuarrels`. A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
+- `TestDistantReplicas` once had no step at 600 ms, at a load of 150. Case 741000269 of `TestWithholdingAnyLifeGivesNoBetterVerdict` was not traced.
 - Distant fault runs acknowledge few writes, and single ones [missed two of three planted bugs](checking-the-changed-tests.md). So the promise against lost writes at a distance rests on `test/simulation`. On a starved machine `TestSchedules` has no step even between near replicas, and an audit that runs out of time has the checker report unread runs as lost.
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.

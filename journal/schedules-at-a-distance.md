@@ -89,3 +89,7 @@ The command's waits in `distant_replicas.py`, in round trips at 80, 200 and 600 
 | 100 to 130 | 4, 3, 3 | 9, 9, 6 |
 | The same, with a calm `report` of 0.5 s | 0, 1, **5** | 8, 9, 6 |
 | The same | 4, 3, 3 | 9, 11, 6 |
+
+## Afterwards
+
+The weaker demand for progress [was taken back](checking-the-changed-tests.md). A run above that passed only by a stretched schedule now fails for want of a step.

@@ -56,8 +56,8 @@ func (b *bench) runSchedule(t *testing.T, cluster *rig.Cluster, seed uint64, dir
 // breakUntilTested breaks a cluster for -duration, and ends the load with rest. A record without an acknowledged step
 // would pass for want of work, so on a starved machine further schedules follow, and then the test fails.
 //
-// With -round-trip, the same schedules first come again with their faults further apart, which is a weaker demand for
-// progress. One at full pace then meets the acknowledged step. See journal/schedules-at-a-distance.md.
+// With -round-trip, the failed test goes on with the same faults further apart, to give the checker a step to judge.
+// A schedule at full pace then meets that step. See journal/schedules-at-a-distance.md.
 func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, rest func()) {
 	t.Helper()
 	defer rest()
@@ -86,13 +86,13 @@ func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, re
 			return
 		}
 	}
+	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
 	for n := uint64(0); n < mostSchedules && *tripFlag > 0; n++ {
 		if schedule(n, 1+tripsPerSecond*tripFlag.Seconds(), func() {}) {
 			schedule(mostSchedules, 1, rest)
 			return
 		}
 	}
-	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
 }
 
 // underSchedule breaks a cluster for -duration, beside a load that ends by itself once the faults have.
