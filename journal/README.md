@@ -179,6 +179,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [trying-sites-and-luck-again](trying-sites-and-luck-again.md) | What broke in the fixes that followed those |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | What broke in the last fixes of sites and luck, and what held |
 | [trying-the-last-fixes-again](trying-the-last-fixes-again.md) | What broke in the fixes that followed those |
+| [trying-the-very-last-fixes](trying-the-very-last-fixes.md) | What held in the very last fixes, and a wrong answer beside them |
 | [splitting-population](splitting-population.md) | How `population` and the run's record were split |
 | [splitting-resolver](splitting-resolver.md) | How `sim/resolver` was split, and its words made plain |
 | [trying-console](trying-console.md) | What was tried against the console's fixes |

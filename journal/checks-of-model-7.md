@@ -14,6 +14,27 @@ The last change of a rule before these checks was 7eb24501. The first four check
 
 The gaps (seeds 91001 to 91010) and the 2,000 records (from 30000 and 40000) ran there too. The 730 days ran before the gate's last fix. One shortcut of the play [was fixed](bugs/runner-came-into-doubt-unseen.md) afterwards. So were [further false verdicts](trying-the-second-fixes.md), and that page repeats most of these checks.
 
+## At the end of the round
+
+Rules changed again after those checks. The last change was bcd62b67, and these ran on a crowded machine.
+
+| Check | Commit | Result |
+|---|---|---|
+| 504 fresh scenarios in the lab, seed 270111 | be6450f3 | No missed failure; 437 agree and 64 are lucky |
+| 504 others, seed 270110 | 74faeb5c | No missed failure; 458 agree and 40 are lucky |
+| Changes between two dates, seeds 2701100 to 2701109 | The same, so before the last rules | No false `validates`; at worst 0.87% needlessly `unknown` |
+| The outside cases | f9e0fc52 | 667 right, and nine below |
+| Two years of daily imports | 74faeb5c | Stopped on day 258, with no reason needed so far |
+
+| Case | Why |
+|---|---|
+| `cache-tiers-hang-short-play` | [A bug](bugs/luck-walked-every-path.md), since fixed |
+| `written-yaml-over-limit` | It ran out of its 17 s, and passed when it was run again. |
+| `runs-evict-each-other`, `finished-runs-fill-worker` | They ran out of their 17 s twice, at a load of 100 to 150. |
+| `polling-starves-runs`, `explain-plays-the-unsealed-rest` | They could not set themselves up at that load, twice. |
+| `newer-forwarders` | As [below](#the-four-other-cases) |
+| `chance-floods-meet`, `freezes-outgrow-budget` | They were not run, for the reasons below. |
+
 ## The examples
 
 | Example | Model 6 | Model 7 | Most unknown users, in both |

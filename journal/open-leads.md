@@ -59,6 +59,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - The census plays each uneventful life of a resolver that has no class, such as one whose clock is days ahead. With restarts every few minutes [that is dear](bugs/the-future-cut-a-samples-series.md).
 - A row from captures is rehearsed without fragments only for replies over 1,452 bytes, even if it is given a smaller `mtu`. With over 8 other candidates it loses them all at such a `max_reply`, in earlier phases too. Both were read from the code.
 - As a frozen site's set expires, an Unbound behind an Unbound is [needlessly `unknown`](bugs/the-home-site-decided.md).
+- While a very slow site has yet to get a larger set, those who lose fragments are [needlessly `unknown`](bugs/the-home-set-the-hour.md).
+- A cache's stake counts a client once for each path to it, which [would overflow](bugs/luck-walked-every-path.md) beyond about 30 fully meshed tiers.
 - The table of built-in keys follows the makers' releases. A distribution's backport gives a needless `fails`, until the row has `anchors`.
 
 **Facts**
@@ -86,7 +88,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
-- Nobody else has tried the very last fixes: those of [the third try of the gate](trying-the-last-fixes-again.md), [an hour that the home set](bugs/the-home-set-the-hour.md), [an expiring copy](bugs/an-expiring-copy-hid-a-larger-set.md), the second part of [a helper's restart of a hold-down](bugs/later-look-hid-a-helpers-restart-of-a-hold-down.md), [a lenient cache's home](bugs/a-lenient-caches-home-decided.md), [a forwarder that lacked a key](bugs/a-forwarder-lacked-a-key-anyway.md), [the exact peak](bugs/a-samples-peak-was-marked-exact.md), and the last four kinds that are [replayed for luck](bugs/a-thin-margin-outran-the-search-for-luck.md). No test fails without the check of sizes in `findQuarrels`. A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
+- Nobody else has tried the fixes for [two spellings in a record](bugs/two-spellings-stranded-a-record.md) and [the walk through the caches](bugs/luck-walked-every-path.md), nor in effect [the luck of a repair before the start](trying-the-very-last-fixes.md). No test fails without the check of sizes in `findQuarrels`. A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
 - `TestDistantReplicas` once had no step at 600 ms, at a load of 150. Case 741000269 of `TestWithholdingAnyLifeGivesNoBetterVerdict` was not traced.
 - Distant fault runs acknowledge few writes, and single ones [missed two of three planted bugs](checking-the-changed-tests.md). So the promise against lost writes at a distance rests on `test/simulation`. On a starved machine `TestSchedules` has no step even between near replicas, and an audit that runs out of time has the checker report unread runs as lost.
 - The simulation has no clock that stands still, and brings old voters back only all together.

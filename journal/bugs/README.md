@@ -320,6 +320,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lost-state-hid-a-read-only-disk](lost-state-hid-a-read-only-disk.md) | A lost state hid a read-only disk |
 | [loud-few-escaped-the-census](loud-few-escaped-the-census.md) | A few loud resolvers escaped the census |
 | [lower-cache-kept-an-overdue-copy](lower-cache-kept-an-overdue-copy.md) | A cache below a BIND or Unbound never kept a set past its expiry |
+| [luck-walked-every-path](luck-walked-every-path.md) | The check of luck walked every path through the caches |
 | [malformed-write-kept-its-id](malformed-write-kept-its-id.md) | The API broke three small promises about ids, forms and dry runs |
 | [manual-setting-lifts-lag-into-go](manual-setting-lifts-lag-into-go.md) | A setting lifts a lag although every phase stays a go |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |

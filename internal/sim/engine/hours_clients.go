@@ -68,12 +68,21 @@ func (j *Job) dependsOn(r *population.Resolver, cache int) bool {
 // anyOnTheWay reports whether a behaviour of a resolver, or of a cache above it, passes a test. A cache that cannot be
 // read does, so that playing the resolver gives the error.
 func (j *Job) anyOnTheWay(r *population.Resolver, test func(*population.Behaviour) bool) bool {
+	return j.anyUnseen(r, test, map[int]bool{})
+}
+
+// anyUnseen visits each cache once, since far more paths than caches may lead to the root.
+func (j *Job) anyUnseen(r *population.Resolver, test func(*population.Behaviour) bool, seen map[int]bool) bool {
 	for k := range r.Behaviours {
 		if test(&r.Behaviours[k]) {
 			return true
 		}
 		for _, index := range r.Behaviours[k].Upstreams {
-			if above, err := j.roster.Cache(index); err != nil || j.anyOnTheWay(above, test) {
+			if seen[index] {
+				continue
+			}
+			seen[index] = true
+			if above, err := j.roster.Cache(index); err != nil || j.anyUnseen(above, test, seen) {
 				return true
 			}
 		}

@@ -44,3 +44,22 @@ mends: [{owners: [few], from: %s, %s}]`, c.few, ready, c.mend)))
 		})
 	}
 }
+
+// Each cache forwards to all four of the tier above, so 4^24 paths lead from a client to the root.
+func TestTheCheckOfLuckVisitsEachCacheOnce(t *testing.T) {
+	groups := "groups:\n- {name: t0, count: 4}\n"
+	for tier := range 24 {
+		groups += fmt.Sprintf("- {name: t%d, count: 4, upstream: [t%[2]d-1, t%[2]d-2, t%[2]d-3, t%[2]d-4]}\n", tier+1, tier)
+	}
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2027-01-01
+end: 5d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+limits: {users_failing: 1%}`)))
+	people := must.Have(population.Parse("people.yaml", []byte(groups)))
+	if got := run(t, newJob(t, p, people, 1))[0]; got.Decision != report.Go || got.Validates != 100 {
+		t.Errorf("it is %s, and %d validate", got.Decision, got.Validates)
+	}
+}
