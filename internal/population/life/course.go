@@ -19,7 +19,11 @@ func Common(a, b keyset.Span) keyset.Span {
 // Holds returns the time for which the behaviour may be the resolver's.
 func (b *Behaviour) Holds() keyset.Span { return cmp.Or(b.Only, AllTime) }
 
-// HoldOnly narrows that time.
+// BelievedIn returns the time in which the facts up to then gave this behaviour. It ends with keyset.Never, unless the
+// behaviour is a forecast that later facts have replaced.
+func (b *Behaviour) BelievedIn() keyset.Span { return cmp.Or(b.Believed, AllTime) }
+
+// HoldOnly narrows what Holds returns.
 func (b *Behaviour) HoldOnly(from, to int64) {
 	holds := Common(b.Holds(), keyset.Span{From: from, To: to})
 	if holds.From >= holds.To {
