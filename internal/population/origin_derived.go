@@ -17,7 +17,7 @@ import (
 // gives. So each revision stores what its chunks gave, together with a hash of all else that deriving them depends on.
 
 // Model is the version of the model, of which the rules for deriving rows are a part.
-const Model = 7
+const Model = 8
 
 func isDerived(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }
 
