@@ -18,7 +18,7 @@ const Format = 1
 //
 // To change a rule, name the change below under the unreleased format, and guard the new code with
 // c.Format >= formatThatChange. The rules of a released format never change.
-const CommandFormat = 7
+const CommandFormat = 8
 
 // Format 1 is the first: runs, steps, seals and safe points, with the completeness gate alone.
 
@@ -99,6 +99,10 @@ const formatRoutine = 7
 
 // formatDatedRemains keeps when each deleted run was created.
 const formatDatedRemains = 7
+
+// formatOneMargin leaves added and lost users, earlier limits and earlier ends to the gate's one margin, which holds
+// them against every go until a step's reason has answered for that.
+const formatOneMargin = 8
 
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {

@@ -25,7 +25,7 @@ var (
 )
 
 // Replicas of two releases share a log during an upgrade, so any difference here forks the journal.
-// The sums are what this test wrote in a checkout of 2c2f673d. Never write them with a later ledger.
+// Each sum is what this test wrote with the ledger of its format's release. Never write them with a later ledger.
 func TestReleasedCommandsLeaveWhatTheirReleaseLeft(t *testing.T) {
 	testsize.Long(t)
 	const file = "testdata/released.sums"
@@ -52,10 +52,10 @@ func TestReleasedCommandsLeaveWhatTheirReleaseLeft(t *testing.T) {
 	}
 }
 
-// traceReleased applies a random log. The first 200 end in format 5, with the sums that d9cac0c3 wrote, and the others
-// in format 6. One in four begins in an earlier format.
+// traceReleased applies a random log. The first 200 end in format 5, with the sums that d9cac0c3 wrote, the next 200
+// in format 6, and the others in format 7, with those of 42831560. One in four begins in an earlier format.
 func traceReleased(trace io.Writer, seed int) {
-	last := min(5+seed/200, 6)
+	last := min(5+seed/200, 7)
 	w := &releasedLog{Rand: rand.New(rand.NewPCG(uint64(seed), 5)), ledger: journal.NewLedger()}
 	for i := range 200 {
 		w.format = last
@@ -95,6 +95,9 @@ func (w *releasedLog) command() journal.Command {
 	c := w.action(w.name())
 	if w.format >= 6 {
 		w.addFormat6(&c)
+	}
+	if w.format >= 7 && c.Amend != nil {
+		c.Amend.Routine, c.Amend.NotRoutine = w.oneIn(2), w.maybe("the plan")
 	}
 	c.Attempt = anyOf(w, journal.Attempt{}, journal.Attempt{Intent: fmt.Sprint(len(w.sent)), Since: w.ledger.Version()})
 	if len(w.sent) > 0 && w.oneIn(4) {
