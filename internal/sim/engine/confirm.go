@@ -55,8 +55,8 @@ func (r *Rehearsal) newConfirmation(s *solution) *confirmation {
 func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) error {
 	r, s := c.Rehearsal, c.solved
 	c.phases = phases
-	for i := max(slices.Index(s.shortOfMost(), true)-1, 0); i < len(phases); i++ {
-		if p := &phases[i]; p.Decision == report.Go {
+	for i := range phases {
+		if p := &phases[i]; s.needsLotteries(i, p) {
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
 			}

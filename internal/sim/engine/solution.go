@@ -28,12 +28,19 @@ func (s *solution) mostFrom() []int64 {
 	return from
 }
 
-// shortOfMost says which phases have such a second.
-func (s *solution) shortOfMost() (short []bool) {
-	for _, from := range s.mostFrom() {
-		short = append(short, from != keyset.Never)
-	}
-	return short
+// mayBeShortBy reports whether a phase has such a second, or any time before it.
+func (s *solution) mayBeShortBy(phase int) bool {
+	return slices.Min(s.mostFrom()[:phase+2]) != keyset.Never
+}
+
+// needsLotteries reports whether a phase's report by the records must also stand in further ones.
+func (s *solution) needsLotteries(phase int, p *report.Phase) bool {
+	return p.Decision == report.Go && s.mayBeShortBy(phase)
+}
+
+// upTo leaves out the play of all but so many phases.
+func (s *solution) upTo(phases int) *solution {
+	return &solution{s.Census, held{Shares: s.Shares[:phases], Until: s.Until, Played: s.Played[:phases]}}
 }
 
 // describe adds the load to a phase's report. One in or before which the play ended is no go,
