@@ -12,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -41,7 +40,7 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 			if verify {
 				return a.verifyBackup(args[0], incomplete)
 			}
-			if err := a.output.CheckFile(args[0]); err != nil {
+			if err := a.checkRecordFile(args[0]); err != nil {
 				return err
 			}
 			return a.takeBackup(cmd, args[0], incomplete)
@@ -74,10 +73,9 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 	if err != nil {
 		return err
 	}
-	if err := checkReplaced(path, found); err != nil {
-		return err
-	}
-	err = a.output.File(path, 0o600, func(w io.Writer) error {
+	guard := a.output
+	guard.Spare = successor{backup: &found}.spare
+	err = guard.File(path, 0o600, func(w io.Writer) error {
 		_, err := io.Copy(w, backup.Reader())
 		return err
 	})
@@ -85,36 +83,6 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 		return err
 	}
 	return a.printBackup(path, found)
-}
-
-// checkReplaced refuses to write over a backup unless the new one is known to hold all that it does.
-func checkReplaced(path string, next backupContents) error {
-	if !output.Replaces(path) {
-		return nil
-	}
-	if err := next.outdoes(path); err != nil {
-		return fault.Refusedf("this backup is left as it is: %v", err).At(path, 0).
-			WithFix("if the journal has lost data, restore this backup; otherwise write to another file")
-	}
-	return nil
-}
-
-func (c backupContents) outdoes(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	earlier, flaw := jobs.ReadBackup(file)
-	switch {
-	case errors.Is(flaw, replica.ErrNoBackup):
-		return nil
-	case earlier == nil:
-		return flaw
-	case flaw == nil && !c.whole:
-		return errors.New("it is whole, and the new one is not")
-	}
-	return c.ledger.Continues(earlier)
 }
 
 // withAnyJournal is withService for a command that only reads, and must work on a data folder in distress.

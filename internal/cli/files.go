@@ -41,7 +41,9 @@ func writesFolder(cmd *cobra.Command, flag string) {
 // checkOutputs sets the rules for a command's outputs, and refuses any that would break them.
 func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 	force, _ := cmd.Flags().GetBool("force") // A command that writes nothing has no such flag.
-	a.output = output.Guard{Command: cmd.CommandPath(), Force: force, IsData: isDataFolder, OnStdout: a.yieldStdout}
+	a.output = output.Guard{
+		Command: cmd.CommandPath(), Force: force, Spare: successor{}.spare, IsData: isDataFolder, OnStdout: a.yieldStdout,
+	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		path := flag.Value.String()
 		if err != nil || path == "" {

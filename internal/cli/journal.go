@@ -11,7 +11,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/audit"
@@ -49,6 +48,10 @@ member's folder and in authority/ of the data folder.`,
 				return fault.BadInputf("name either a run, or an exported file with --verify")
 			case options.ca != "" || options.rehearse:
 				return fault.BadInputf("--ca and --rehearse go with --verify")
+			case options.export != "":
+				if err := a.checkRecordFile(options.export); err != nil {
+					return err
+				}
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				return a.showJournal(ctx, svc, args[0], options)
@@ -68,7 +71,6 @@ member's folder and in authority/ of the data folder.`,
 	flags.StringVar(&options.inputs, "inputs", "", "also write the run's latest plan and population into this `DIR`")
 	flags.StringVar(&options.head, "head", "", "require that the chain passes through this `HASH`")
 	flags.IntVar(&options.report, "report", 0, "print the report sealed by entry `N`, even a superseded one")
-	writesFiles(cmd, "export")
 	writesFolder(cmd, "inputs")
 	cmd.MarkFlagsMutuallyExclusive("inputs", "report")
 	cmd.MarkFlagsMutuallyExclusive("export", "verify", "report")
@@ -93,11 +95,10 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return a.showSealedReport(ctx, svc, history, options.report)
 	}
 	if options.export != "" {
-		if err := checkReplacedExport(ctx, options.export, history); err != nil {
-			return err
-		}
+		guard := a.output
+		guard.Spare = successor{export: &history}.spare
 		write := func(w io.Writer) error { return audit.Write(ctx, w, record, svc) }
-		if err := a.output.File(options.export, 0o600, write); err != nil {
+		if err := guard.File(options.export, 0o600, write); err != nil {
 			return err
 		}
 	}
@@ -106,19 +107,6 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return err
 	}
 	return a.print(history, func(s *screen) { drawJournal(s, history) })
-}
-
-// checkReplacedExport refuses to write over the export of a real rollover with a namesake that does not continue it.
-func checkReplacedExport(ctx context.Context, path string, next journal.History) error {
-	if !output.Replaces(path) {
-		return nil
-	}
-	earlier, _ := readRecord(ctx, path, nil) // Any other file is replaced as asked.
-	if earlier == nil || earlier.Run != next.Run || !earlier.Entries[0].Actual || next.Holds(earlier.Head) {
-		return ctx.Err()
-	}
-	return fault.Refusedf("this export is left as it is: it holds entries of run %s that the journal lacks", next.Run).
-		At(path, 0).WithFix("write to another file, and compare the two")
 }
 
 func checkHead(history journal.History, head string) error {

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -12,9 +13,9 @@ func (l *Ledger) Continues(earlier *Ledger) error {
 	if err != nil {
 		return err
 	}
-	deletions := l.Deletions()
+	deletions, shared := l.Deletions(), l.sharedVersion(earlier)
 	for _, run := range runs {
-		deleted := slices.ContainsFunc(deletions, func(d Deletion) bool { return d.removed(run) })
+		deleted := slices.ContainsFunc(deletions, func(d Deletion) bool { return d.removed(run, shared) })
 		if history, _ := l.History(run.Name); !deleted && !history.Holds(run.Head) { // A missing run has no entries.
 			return fmt.Errorf("it holds entries of run %s that the journal lacks", run.Name)
 		}
@@ -25,4 +26,29 @@ func (l *Ledger) Continues(earlier *Ledger) error {
 		}
 	}
 	return nil
+}
+
+// sharedVersion returns a version up to which two ledgers were one: that of the last request that both remember.
+func (l *Ledger) sharedVersion(other *Ledger) (version uint64) {
+	other.mu.RLock()
+	theirs := maps.Clone(other.receipts)
+	other.mu.RUnlock()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for id, r := range theirs {
+		if l.receipts[id] == r {
+			version = max(version, r.Version)
+		}
+	}
+	return version
+}
+
+// removed reports whether a deletion is known to have taken away this very run of another ledger, and later than the
+// state given. The two ledgers were one up to the shared version.
+func (d Deletion) removed(run Run, shared uint64) bool {
+	i := slices.Index(d.Runs, run.Name)
+	if i < 0 || run.Actual || d.Version <= run.Version {
+		return false
+	}
+	return run.Created < shared || i < len(d.Remains) && d.Remains[i].CreatedAt.Equal(run.CreatedAt)
 }

@@ -50,15 +50,6 @@ type Remains struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
 }
 
-// removed reports whether a deletion took away this very run, and later than the state given.
-func (d Deletion) removed(run Run) bool {
-	i := slices.Index(d.Runs, run.Name)
-	if i < 0 || run.Actual || d.Version <= run.Version {
-		return false
-	}
-	return i >= len(d.Remains) || d.Remains[i].CreatedAt.IsZero() || d.Remains[i].CreatedAt.Equal(run.CreatedAt)
-}
-
 // news is how the deletion of a run appears to those who follow the journal.
 func (d Deletion) news(name string) Run { return Run{Name: name, Deleted: true, Version: d.Version} }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
@@ -16,8 +17,11 @@ func (g Guard) CheckFile(path string) error {
 	if g.IsStream(path) {
 		return nil
 	}
-	_, err := g.locateFile(path)
-	return err
+	target, err := g.locateFile(path)
+	if err != nil {
+		return err
+	}
+	return g.ifReplaceable(path, target, func() error { return nil })
 }
 
 func (g Guard) locateFile(path string) (string, error) {
@@ -56,26 +60,53 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 	if err != nil {
 		return cannotWrite(path, err)
 	}
+	publish := func(draft, target string) error {
+		if err := atomicfile.Claim(draft, target); !g.Force || !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return g.ifReplaceable(path, target, func() error { return os.Rename(draft, target) })
+	}
 	var own error // of write, which words it itself
-	err = atomicfile.Finish(draft, target, g.publish, func(draft *os.File) error {
+	err = atomicfile.Finish(draft, target, publish, func(draft *os.File) error {
 		own = write(namedWriter{draft, path})
 		return own
 	})
 	switch {
 	case own != nil || err == nil:
 		return own
+	case fault.KindOf(err) != fault.Internal:
+		return err
 	case errors.Is(err, fs.ErrExist):
 		return alreadyExists(path)
 	}
 	return cannotWrite(path, err)
 }
 
-// publish gives a draft its name. Without Force it never replaces a file that appeared meanwhile.
-func (g Guard) publish(draft, target string) error {
-	if g.Force {
-		return os.Rename(draft, target)
+// ifReplaceable calls replace unless the file at target must stay. Commands take turns by a lock on that file, so none
+// replaces a file that it has not looked at.
+func (g Guard) ifReplaceable(path, target string, replace func() error) error {
+	file, err := os.Open(target)
+	if errors.Is(err, fs.ErrNotExist) {
+		return replace()
+	} else if err != nil {
+		return fault.Refusedf("this file cannot be read, and is left as it is: %w", errors.Unwrap(err)).At(path, 0).
+			WithFix("write to another file, or remove this one")
 	}
-	return atomicfile.Claim(draft, target)
+	defer file.Close()
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // Some file systems have no locks.
+	locked, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if named, _ := os.Stat(target); !os.SameFile(locked, named) {
+		return g.ifReplaceable(path, target, replace)
+	}
+	if g.Spare != nil {
+		if err := g.Spare(path, file); err != nil {
+			return err
+		}
+	}
+	return replace()
 }
 
 // IsStream reports whether what is written to a path cannot be replaced, as with a pipe.
@@ -89,12 +120,6 @@ func (g Guard) IsStream(path string) bool {
 		g.OnStdout()
 	}
 	return device || info.Mode()&fs.ModeNamedPipe != 0 || IsStdout(info)
-}
-
-// Replaces reports whether a write to path would take the place of a file.
-func Replaces(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Mode().IsRegular() && !IsStdout(info)
 }
 
 // IsStdout reports whether a file is the one that standard output goes to.

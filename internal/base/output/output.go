@@ -20,6 +20,8 @@ type Guard struct {
 	// is off because a mistyped path would cost a file. Turn it on to write an output again on purpose. See
 	// journal/guarding-files.md.
 	Force bool
+	// Spare returns a refusal if the file at path must stay in spite of Force. It may be nil.
+	Spare func(path string, file *os.File) error
 	// IsData reports whether a folder is one that nothing may be written into, at any depth. It may be nil.
 	IsData func(dir string) bool
 	// OnStdout is called if a file is standard output, to which nothing else may then be written. It may be nil.

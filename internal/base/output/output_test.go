@@ -8,10 +8,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/output"
 )
 
@@ -165,5 +168,32 @@ func TestTheWorkingFolderStays(t *testing.T) {
 			return os.WriteFile(filepath.Join(draft, name), nil, 0o600)
 		}), "")
 		wantFiles(t, map[string]string{name: ""})
+	}
+}
+
+func TestForceReplacesOnlyAFileThatItHasLookedAt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "highest")
+	var group sync.WaitGroup
+	for n := range byte(32) {
+		guard := output.Guard{Force: true, Spare: func(_ string, file *os.File) error {
+			if old, err := io.ReadAll(file); err != nil || old[0] > n {
+				return fault.Refusedf("it holds more")
+			}
+			time.Sleep(time.Duration(32-n) * time.Millisecond) // Without turns, the lowest comes last.
+			return nil
+		}}
+		group.Go(func() {
+			err := guard.File(path, 0o600, func(w io.Writer) error {
+				_, err := w.Write([]byte{n})
+				return err
+			})
+			if err != nil && fault.KindOf(err) != fault.Refused {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	if got, err := os.ReadFile(path); err != nil || got[0] != 31 {
+		t.Errorf("the file holds %v, %v", got, err)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,12 +13,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -91,6 +94,24 @@ func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]
 	return core.Blob, err
 }
 
+// MayBeBackup reports whether a file may be a backup, however damaged.
+func MayBeBackup(file io.Reader) bool {
+	const magic = "\x28\xb5\x2f\xfd" // of zstd
+	found := make([]byte, len(magic))
+	if _, err := io.ReadFull(file, found); err != nil {
+		return false
+	}
+	mended := io.MultiReader(strings.NewReader(magic), file)
+	decompressor := must.Have(zstd.NewReader(mended, zstd.WithDecoderConcurrency(1)))
+	defer decompressor.Close()
+	header, err := io.ReadAll(io.LimitReader(decompressor, 128))
+	if named := bytes.Contains(header, []byte("backupHeader")); named || string(found) != magic {
+		return named
+	}
+	_, flaw := io.Copy(io.Discard, decompressor) // Only the checksum shows that it was written as something else.
+	return cmp.Or(err, flaw) != nil
+}
+
 func unpack(backup io.Reader, d disk.Disk, id Identity, first ...[]byte) error {
 	hash := sha256.New()
 	decompressor, err := zstd.NewReader(io.TeeReader(backup, hash), zstd.WithDecoderConcurrency(1))
@@ -120,8 +141,7 @@ func unpack(backup io.Reader, d disk.Disk, id Identity, first ...[]byte) error {
 		}
 	}
 	if _, err := pages.ReadByte(); !errors.Is(err, io.EOF) { // The checksum comes last.
-		return fault.BadInputf("%v: %w", ErrNoBackup, // It is not that error, since every record could be read.
-			cmp.Or(err, errors.New("something follows its end, perhaps another backup")))
+		return badBackup(cmp.Or(err, errors.New("something follows its end, perhaps another backup")))
 	}
 	at, err := readPosition(d)
 	if err != nil {

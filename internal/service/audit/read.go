@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -51,6 +52,17 @@ func Read(ctx context.Context, exported io.Reader, keep *spool.Spool) (*Record, 
 		return r.Record, nil
 	}
 	return r.Record, cmp.Or(r.checkContents(), r.checkSeals())
+}
+
+// MayBeRecord reports whether a text that begins so may be an export, however damaged or rearranged.
+func MayBeRecord(head []byte) bool {
+	found := 0
+	for _, name := range []string{"entries", "seq", "saved_at", "last_safe_point", "authority", "chunks"} {
+		if bytes.Contains(head, []byte(`"`+name+`":`)) {
+			found++
+		}
+	}
+	return found > 1
 }
 
 // A reader takes the members of a record in any order.

@@ -1,0 +1,37 @@
+package journal_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+)
+
+func TestADeletionOfAnyFormatFreesOnlyItsOwnRun(t *testing.T) {
+	register := journal.Command{Register: &journal.Register{Outline: outline(journal.Inputs{Plan: "publish", Model: "1"})}}
+	remove := journal.Command{Delete: &journal.Delete{Runs: []string{"trial"}}}
+	for format := 3; format <= journal.CommandFormat; format++ {
+		ledger := func(began int64, commands ...journal.Command) *journal.Ledger {
+			l := journal.NewLedger()
+			for i, c := range commands {
+				c.Run, c.Format, c.At, c.RequestID = "trial", format, time.Unix(began, 0), fmt.Sprint(began, "-", i)
+				if err := l.Apply(must.Have(json.Marshal(c))).(journal.Outcome).Err; err != nil {
+					t.Fatal(err)
+				}
+			}
+			return l
+		}
+		backup := ledger(2, register)
+		if err := ledger(2, register, remove).Continues(backup); err != nil {
+			t.Errorf("format %d: the same journal: %v", format, err)
+		}
+		for _, began := range []int64{1, 3} {
+			if ledger(began, register, remove).Continues(backup) == nil {
+				t.Errorf("format %d: another journal's deletion at %d frees the run", format, began)
+			}
+		}
+	}
+}
