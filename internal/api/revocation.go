@@ -123,6 +123,12 @@ func (c *Client) Revoke(ctx context.Context, request RevokeRequest) ([]journal.R
 	return list.Revocations, err
 }
 
+// Revocations lists the keys that are shut out.
+func (c *Client) Revocations(ctx context.Context) ([]journal.Revocation, error) {
+	list, err := get[revocationList](ctx, c.forAdmin(), revocationsPath)
+	return list.Revocations, err
+}
+
 // RevokedKeys reads the keys that are shut out.
 type RevokedKeys func(context.Context) ([]string, error)
 

@@ -55,7 +55,7 @@ func (a *app) addAt(ctx context.Context, home *folder.Folder, role pki.Role, add
 	if _, err := home.Newcomer(role, address); err != nil {
 		return err
 	}
-	return withMembers(ctx, home, func(ctx context.Context, m members) error {
+	return addPending(ctx, home, role, func(ctx context.Context, m members) error {
 		return a.addMember(ctx, m, role, address)
 	})
 }
@@ -65,19 +65,21 @@ func (a *app) addAnywhere(ctx context.Context, home *folder.Folder, role pki.Rol
 	if _, err := home.Newcomer(role, ""); err != nil && home.Pending(role) == "" {
 		return err
 	}
-	err := withMembers(ctx, home, func(ctx context.Context, m members) error {
+	return addPending(ctx, home, role, func(ctx context.Context, m members) error {
 		newcomer, err := home.Newcomer(role, home.Pending(role))
 		if err != nil { // No node has joined there, and another program has taken the port.
 			newcomer, err = home.Newcomer(role, "")
-		}
-		if err == nil {
-			err = home.SetPending(role, newcomer.Address)
 		}
 		if err != nil {
 			return err
 		}
 		return a.addMember(ctx, m, role, newcomer.Address)
 	})
+}
+
+// addPending makes an addition, which stays pending until its outcome is known.
+func addPending(ctx context.Context, home *folder.Folder, role pki.Role, add func(context.Context, members) error) error {
+	err := withMembers(ctx, home, add)
 	if err == nil || fault.KindOf(err) == fault.Refused || fault.KindOf(err) == fault.BadInput {
 		return cmp.Or(err, home.SetPending(role, ""))
 	}
@@ -136,6 +138,9 @@ func (m members) change(ctx context.Context, change replica.Change) (replica.Ros
 
 func (a *app) addMember(ctx context.Context, m members, role pki.Role, address string) error {
 	newcomer, err := m.home.Newcomer(role, address)
+	if err == nil {
+		err = m.home.SetPending(role, newcomer.Address)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,6 +214,9 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 			return err
 		}
 	}
+	if err := m.noteMissed(ctx); err != nil {
+		return err
+	}
 	roster, err := m.change(ctx, replica.Change{Remove: name})
 	if err != nil {
 		return err
@@ -218,6 +226,9 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 	if err != nil {
 		return fault.Unavailablef("the removal of %s has begun, but not ended: %w", name, err).
 			WithFix("keep its disk, since a cold start may need it, and repeat the command")
+	}
+	if err := m.home.CheckShutOut(name); err != nil {
+		return err
 	}
 	// A member needs a majority of the replicas that it knows, so it must hear of this removal before the next.
 	if !parallel.Sleep(ctx, node.RevokedWithin) {

@@ -48,6 +48,9 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	}
 	var all []journal.Revocation
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
+		if err := (members{client, home}).noteMissed(ctx); err != nil {
+			return err
+		}
 		revoke, err = members{client, home}.spare(ctx, revoke)
 		if err != nil {
 			return err
@@ -82,6 +85,9 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	case err != nil:
 		return err
 	}
+	if err := home.CheckShutOut(name); err != nil {
+		return err
+	}
 	if !parallel.Sleep(ctx, node.RevokedWithin) {
 		return fault.Unavailablef("the revocation is saved, but time ran out before every node had to know of it")
 	}
@@ -90,6 +96,26 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		s.line("Revoked ", strong(name), " (", saved.Role, ") at ", display.Time(saved.SavedAt), ".")
 		s.line("For a new certificate: rollcall cluster issue ", display.Argument(dir), " ", name)
 	})
+}
+
+// noteMissed comes before the folder hears the journal's revocations, so that it can tell which were not its own.
+func (m members) noteMissed(ctx context.Context) error {
+	if m.home.Remote() {
+		if err := m.home.CheckIssuers(m.Issuers(ctx)); err != nil {
+			return err
+		}
+	}
+	all, err := m.Revocations(ctx)
+	if err != nil {
+		return err
+	}
+	roster, err := m.Roster(ctx)
+	if err != nil {
+		return err
+	}
+	// A removal has revoked every key of its node, and no folder has issued one since.
+	all = slices.DeleteFunc(all, func(r journal.Revocation) bool { return slices.Contains(roster.Former, r.Member) })
+	return m.home.NoteMissed(journal.KeysOf(all))
 }
 
 // spare refuses to revoke a replica that the journal cannot do without. It brings the revocation's voters up to date.

@@ -51,8 +51,16 @@ func (f *Folder) Adopt(roster replica.Roster) (config.Layout, error) {
 	for _, seat := range roster.Seats {
 		i := slices.IndexFunc(s.Peers(), func(peer pki.Peer) bool { return peer.Name == seat.Name })
 		_, unknown := f.Role(seat.Name)
-		if err == nil && i >= 0 && (seat.Since > 0 && unknown != nil || f.has(issuingMark(seat.Name))) {
-			err = f.issue(s.Peers()[i])
+		joined := seat.Since > 0 && unknown != nil
+		if err != nil || i < 0 || !joined && !f.has(issuingMark(seat.Name)) {
+			continue
+		}
+		peer := s.Peers()[i]
+		if joined && s.Remote && f.Pending(peer.Role) != seat.Address {
+			err = f.noteMissed(peer.Name)
+		}
+		if err == nil {
+			err = f.issue(peer)
 		}
 	}
 	return s.Layout, err

@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -117,9 +118,11 @@ func (f *Folder) CheckIssuers(issuers []string) error {
 // revokingMark, followed by a key, is in the authority's folder once that key's revocation has been sent.
 const revokingMark = ".revoking-"
 
+func revokingFile(key string) string { return filepath.Join("authority", revokingMark+key) }
+
 // Revoking sends a revocation. It notes that first, since the folder may never hear of the outcome.
 func (f *Folder) Revoking(revoke journal.ShutOut, send func() error) error {
-	mark := f.Path("authority", revokingMark+revoke.Keys[0])
+	mark := f.Path(revokingFile(revoke.Keys[0]))
 	if err := atomicfile.Write(mark, []byte(revoke.Member)); err != nil {
 		return err
 	}

@@ -109,6 +109,10 @@ func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
 	copyAuthority(backup, dir)
 	startUp(t, dir).healthy(t)
 	expectMessage(t, 3, "alice is revoked", "cluster", "rotate", dir)
-	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	for range 2 { // The later copy may have given her a new key.
+		expectMessage(t, 4, "may have issued another", "cluster", "revoke", dir, "alice")
+	}
 	start(t, "cluster", "rotate", dir).expect(t, 0)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
 }

@@ -1,0 +1,15 @@
+# A folder from a backup said that it had revoked a key of which it knew nothing
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** `site` was put back from a copy. Since that copy, an operator had been revoked and given a new key, and a coordinator had been added. `cluster revoke` and `cluster remove` exited 0. The operator then saved a real step, and the coordinator ran on.
+
+**Cause.** The journal revokes keys, and only the folder knows whose they are. `revoke` took the earlier revocation for its own. `remove` first adopted the roster, issued a key for the node that it did not know, and revoked that.
+
+**Fix.** Before the folder hears the journal's list, it notes each member whose revocation or addition it never sent. For such a member both commands revoke what they know and exit 4, until the authority of that time is retired. Both also refuse a folder that has missed a rotation, as `rotate` did.
+
+**Tests.** `TestOnlyARotationShutsOutANodeThatAnotherCopyAdded` and `TestAFolderThatMissedARevocationRotatesNothing`. The second had demanded exit 0 of that very `revoke`. It now demands exit 4, twice, and exit 0 after a whole rotation.
+
+**Cost.** Two more reads of the journal for each command.
+
+**Still open.** `cluster issue` and `cluster move` leave no trace in the journal. So a folder that has missed only such a command still revokes just the keys that it knows, and exits 0 (`stale-site-misses-a-new-key` in `test/known`). A fix must revoke by name: each certificate would bear how often its name had been revoked, and a revocation would shut out that count. That changes the log's format, the handshake and the approvals, and has not been tried.
