@@ -12,4 +12,4 @@
 
 **Cost.** Two more reads of the journal for each command.
 
-**Still open.** `cluster issue` and `cluster move` leave no trace in the journal. So a folder that has missed only such a command still revokes just the keys that it knows, and exits 0 (`stale-site-misses-a-new-key` in `test/known`). A fix must revoke by name: each certificate would bear how often its name had been revoked, and a revocation would shut out that count. That changes the log's format, the handshake and the approvals, and has not been tried.
+**Still open.** `cluster issue` and `cluster move` leave no trace in the journal. So a folder that has missed only such a command still revokes just the keys that it knows, and exits 0 (`TestAFolderThatMissedANewKeyDoesNotCallItsMemberRevoked`). A fix must revoke by name: each certificate would bear how often its name had been revoked, and a revocation would shut out that count. That changes the log's format, the handshake and the approvals, and has not been tried.

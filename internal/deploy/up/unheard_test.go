@@ -2,6 +2,7 @@ package up_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
@@ -115,4 +117,24 @@ func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
 	start(t, "cluster", "rotate", dir).expect(t, 0)
 	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
 	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+}
+
+func TestAFolderThatMissedANewKeyDoesNotCallItsMemberRevoked(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	c := startUp(t, dir, "--replicas=1", "--coordinators=1")
+	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
+	copyAuthority(dir, backup)
+	must.Have(0, os.RemoveAll(filepath.Join(dir, "members", "alice"))) // It was handed out, and she has lost it.
+	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
+	alice := copyMember(t, dir, "alice")
+	c.stop(syscall.SIGTERM)
+	copyAuthority(backup, dir)
+	startUp(t, dir).healthy(t)
+	var wrong error
+	admitted := errors.New("she is said to be revoked, and her new key is admitted")
+	if start(t, "cluster", "revoke", dir, "alice").wait() == 0 && start(t, "runs", alice).wait() == 0 {
+		wrong = admitted
+	}
+	known.Issue(t, wrong, admitted)
 }
