@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The tests of these packages start programs or wait on sockets, so they run after the simulations.
+# The tests of these packages start programs or wait on sockets, so they have priority over the simulations.
 programs=(
   'internal/(api|cli|console|journal/replica|transport/wire)'
   'internal/(deploy|lab)(/.*)?'

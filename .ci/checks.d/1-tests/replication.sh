@@ -2,4 +2,4 @@
 # Model-checks the journal's start-up rule.
 set -euo pipefail
 
-internal/journal/replica/model/check.sh
+nice internal/journal/replica/model/check.sh

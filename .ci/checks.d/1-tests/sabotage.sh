@@ -2,4 +2,4 @@
 # Shows that the simulation catches each deliberate bug.
 set -euo pipefail
 
-go test ./test/simulation -run TestEachBugIsCaught -v -timeout 20m -parallel 4 -sabotage
+nice go test ./test/simulation -run TestEachBugIsCaught -v -timeout 20m -parallel 8 -sabotage

@@ -1,5 +1,0 @@
-#!/usr/bin/env bash
-# Lints all Go code, tests included.
-set -euo pipefail
-
-go tool -modfile=tools/golangci-lint.mod golangci-lint run

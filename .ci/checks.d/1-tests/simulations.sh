@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Runs the whole tests of every package that neither programs.sh nor the fault test takes.
+set -euo pipefail
+
+go list ./... | grep -Ev "/($PROGRAM_PACKAGES|test/faults)\$" | xargs nice go test -timeout 60m
