@@ -22,14 +22,24 @@ func TestAnOlderReplicasIrreversibleStepIsWithdrawn(t *testing.T) {
 		}))
 	}
 	outcome := func(command []byte) error { return r.Apply(command).(journal.Outcome).Err }
+	veto := func(command []byte, sure bool) []byte {
+		substitute, said := r.Veto(command)
+		if said != sure {
+			t.Errorf("sure is %t for %s", said, command)
+		}
+		return substitute
+	}
 	r.sealAll(report.Go)
-	if publish := step("publish", "a"); r.Veto(publish) != nil || outcome(publish) != nil {
+	if publish := step("publish", "a"); veto(publish, true) != nil || outcome(publish) != nil {
 		t.Fatal("a reversible step was not saved")
 	}
 
 	r.sealAll(report.Go)
 	revoke := step("revoke", "b")
-	for _, command := range [][]byte{r.Veto(revoke), revoke} { // A late copy may reach an older leader.
+	if _, sure := journal.NewLedger().Veto(revoke); sure {
+		t.Error("a ledger that has yet to hear of the run is sure")
+	}
+	for _, command := range [][]byte{veto(revoke, false), revoke} { // A late copy may reach an older leader.
 		if err := outcome(command); !errors.Is(err, journal.ErrWithdrawn) {
 			t.Errorf("got %v for %s", err, command)
 		}
@@ -38,8 +48,9 @@ func TestAnOlderReplicasIrreversibleStepIsWithdrawn(t *testing.T) {
 		t.Errorf("%d steps are saved, in format %d", r.run().Saved, r.Format())
 	}
 
+	repeat := step("revoke", "c")
 	must.Have(0, outcome(step("revoke", "before-the-upgrade")))
-	if r.Veto(step("revoke", "c")) != nil {
+	if veto(repeat, false) != nil {
 		t.Error("the repeat of a saved step was vetoed")
 	}
 }

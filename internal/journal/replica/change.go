@@ -165,7 +165,7 @@ func (c *Core) checkReleases(next Roster) error {
 func (c *Core) checkQuorum(next Roster, spared ...string) error {
 	voters := next.Names(Voter)
 	absent := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
-		return !slices.Contains(spared, name) && (name == c.cfg.Identity.Name && !c.cramped || c.ableByName(name))
+		return !slices.Contains(spared, name) && (name == c.cfg.Identity.Name && c.ableItself() || c.ableByName(name))
 	})
 	if 2*len(absent) < len(voters) {
 		return nil
@@ -186,7 +186,8 @@ func (c *Core) promoteLearner() {
 	if len(ready) == 0 || !c.mayChange() {
 		return
 	}
-	if voters := roster.Names(Voter); len(voters)%2 == 0 && slices.ContainsFunc(c.others(voters), unready) {
+	voters, unsaved := roster.Names(Voter), c.store.savedRoster.Version < roster.Version
+	if len(voters)%2 == 0 && (unsaved || slices.ContainsFunc(c.others(voters), unready)) {
 		return
 	}
 	roster.Seats = slices.Clone(roster.Seats)

@@ -155,9 +155,13 @@ func (c *Core) able(p *peer) bool {
 
 func (c *Core) answers(p *peer) bool { return c.ticks-p.standing.answered < liveTicks+2*c.tripTicks() }
 
-// awaitsRollCall reports whether a peer that seems able has yet to show it, by saving the entry before a change.
+// ableItself is able for the leader's own disk.
+func (c *Core) ableItself() bool { return !c.cramped && !c.diskFull && c.writingTicks() < stuckTicks }
+
+// awaitsRollCall reports whether a replica that seems able has yet to show it, by saving the entry before a change.
+// The leader is one of them. Once it has applied that entry, its state also has all that was confirmed before.
 func (c *Core) awaitsRollCall(change Change) bool {
-	return slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return c.able(p) && p.withheld.acked < min(change.RollCall, c.applied)
+	return c.applied < change.RollCall || slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.able(p) && p.withheld.acked < change.RollCall
 	})
 }

@@ -133,3 +133,22 @@ func TestAChangeWaitsForTheRollCall(t *testing.T) {
 		t.Errorf("just after C stopped, the removal gave %v", a.err)
 	}
 }
+
+func TestAChangeDoesNotCountOnALeaderWhoseDiskHangs(t *testing.T) {
+	for _, change := range []replica.Change{{Remove: "B"}, {Spare: []string{"B"}}} {
+		s := newScript(t, "ABC")
+		s.actors["A"].hung = true
+		s.save("C", "roll call", "ABC")
+		change.RollCall = s.actors["C"].Status().Applied
+		a := s.change("C", change, "ABC")
+		s.run("ABC")
+		if !a.ok { // A client asks again.
+			a = s.change("C", change, "ABC")
+			s.run("ABC")
+		}
+		if fault.KindOf(a.err) != fault.Refused {
+			t.Errorf("%+v gave %v", change, a.err)
+		}
+		s.save("C", "step", "ABC")
+	}
+}

@@ -38,6 +38,23 @@ type actor struct {
 	*replica.Core
 	disk    *disk.Memory
 	machine *list
+	// While its disk is hung, a write waits in stuck.
+	hung  bool
+	stuck func() (then func())
+}
+
+func (a *actor) aside(work func() (then func())) {
+	if a.hung {
+		a.stuck = work
+	} else {
+		work()()
+	}
+}
+
+func (a *actor) resume(t *testing.T) {
+	a.hung = false
+	a.stuck()()
+	check(t, a.Flush())
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
@@ -60,7 +77,7 @@ func (s *script) boot(name string, d *disk.Memory) {
 	cfg := replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members, Era: s.era},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
-		KnownRoster: s.known, Founded: s.founded, Listen: s.listen, Listed: s.listed,
+		KnownRoster: s.known, Founded: s.founded, Listen: s.listen, Listed: s.listed, Aside: a.aside,
 		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
 		SendingPage: func(to string) bool {
 			return s.slow && slices.ContainsFunc(s.held, func(m replica.Message) bool {

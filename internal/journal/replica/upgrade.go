@@ -39,7 +39,8 @@ type Formatted interface {
 	FormatOf(command []byte) int
 	// Veto returns what is to enter the log instead of an older replica's command, or nil to let that pass.
 	// The substitute has the command's format, and its result goes to the proposer.
-	Veto(command []byte) (substitute []byte)
+	// The answer is sure if no later state could change it.
+	Veto(command []byte) (substitute []byte, sure bool)
 }
 
 func (c *Core) appliedFormat() int {
@@ -158,21 +159,22 @@ func (c *Core) oustOlderLeader() {
 	}
 }
 
-// vet applies point 5. It returns the entry to append for a forwarded one, or nil while a new leader's state may still
-// lack what the follower has seen. The follower then sends the entry again.
+// vet applies point 5. It returns the entry to append for a forwarded one, or nil while the answer would rest on a
+// state that may lack what the follower has seen. The follower then sends the entry again.
 func (c *Core) vet(from *peer, forwarded []byte) []byte {
 	e, _ := decodeEntry(forwarded)
 	machine, formatted := c.cfg.Machine.(Formatted)
-	switch {
-	case !formatted || e.kind != commandEntry || from.format >= c.cfg.Format:
+	if !formatted || e.kind != commandEntry || from.format >= c.cfg.Format {
 		return forwarded
-	case c.appliedTerm != c.raft.BasicStatus().GetTerm():
-		return nil
 	}
-	e.body = machine.Veto(e.body)
-	if e.body == nil {
+	substitute, sure := machine.Veto(e.body)
+	switch state := c.raft.BasicStatus(); {
+	case !sure && (c.appliedTerm != state.GetTerm() || c.applied < state.GetCommit()):
+		return nil
+	case substitute == nil:
 		return forwarded
 	}
 	c.cfg.Log.Warn("refused a write that must wait for the end of the upgrade", "through", from.name)
+	e.body = substitute
 	return e.encode()
 }

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,11 +20,16 @@ func (release) FormatOf(command []byte) int {
 	return 0
 }
 
-func (release) Veto(command []byte) []byte {
+// Veto takes "if alarm" for risky once the list holds "alarm".
+func (r release) Veto(command []byte) (substitute []byte, sure bool) {
 	if rest, ok := strings.CutPrefix(string(command), "risky"); ok {
-		return []byte("vetoed" + rest)
+		return []byte("vetoed" + rest), true
 	}
-	return nil
+	cause, conditional := strings.CutPrefix(string(command), "if ")
+	if conditional && slices.Contains(r.read(), cause) {
+		substitute = []byte("vetoed")
+	}
+	return substitute, !conditional
 }
 
 func (r release) Format() (format int) {
@@ -40,7 +46,7 @@ func (s *script) upgrade(names string) {
 		a.Core = must.Have(replica.NewCore(replica.CoreConfig{
 			Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members}, Format: 1,
 			Disk: a.disk, Machine: release{a.machine}, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
-			Send: func(m replica.Message) { s.flying = append(s.flying, m) },
+			Send: func(m replica.Message) { s.flying = append(s.flying, m) }, Aside: a.aside,
 		}))
 		s.actors[name] = a
 		s.run(strings.Join(s.members, ""))
@@ -133,4 +139,15 @@ func TestANewerReplicaThatCannotWinLetsTheOlderOnesWork(t *testing.T) {
 	if elections := s.actors["B"].Status().Term - before; elections == 0 || elections > 15 {
 		t.Errorf("100 seconds had %d elections", elections)
 	}
+}
+
+func TestALeaderWithASlowDiskVetsOnAllThatWasSaved(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.upgrade("C")
+	s.actors["C"].hung = true
+	s.save("A", "alarm", "ABC")
+	s.propose("A", "if alarm", "ABC")
+	s.save("B", "harmless", "ABC")
+	s.actors["C"].resume(t)
+	s.heal("alarm", "harmless", "vetoed")
 }
