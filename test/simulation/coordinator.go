@@ -17,6 +17,8 @@ type coordinator struct {
 	pool     *dispatch.Pool[result]
 	sessions map[dispatch.MemberID]*session
 	rounds   map[dispatch.RoundID]*round
+	// remembers is set once it has seen the journal, and outlasts a crash.
+	remembers bool
 }
 
 // round is open in the pool, either for a run that this coordinator leads or on behalf of another.
@@ -66,6 +68,7 @@ func (c *coordinator) dial(peer *coordinator) {
 func (c *coordinator) watch() {
 	c.changes(c.lead.Version(), func(changes journal.Changes, err error) {
 		if err == nil {
+			c.remembers = true
 			c.lead.See(changes)
 			c.act()
 		}

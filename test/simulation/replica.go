@@ -28,7 +28,8 @@ type replicaNode struct {
 	hairTrigger bool
 	doomed      bool // the power will fail during the next write
 
-	folder folder
+	folder       folder
+	rememberedBy []string // as its callers have said since it started
 	// pasts holds an image of the machine for each roster that it has had.
 	pasts map[uint64]*disk.Memory
 
@@ -63,7 +64,7 @@ func newReplicaNode(c *cluster, founders []string, place int) *replicaNode {
 
 func (r *replicaNode) open() {
 	r.machine = r.cluster.audit.newMachine(r.name)
-	r.watchers = nil
+	r.watchers, r.rememberedBy = nil, nil
 	r.flushing = false
 	r.doomed = false
 	if r.unsaved {
@@ -86,6 +87,8 @@ func (r *replicaNode) open() {
 		Seated:    r.cluster.seated,
 		Aside:     r.aside,
 		RoundTrip: func(string) time.Duration { return r.roundTrip },
+
+		RememberedBy: func() []string { return r.rememberedBy },
 
 		KnownRoster: r.folder.roster.Version, Listed: r.folder.roster.Names(replica.Voter, replica.Learner),
 		// Small values, so that checkpoints are often taken and travel in several pages.

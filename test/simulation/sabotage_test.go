@@ -378,6 +378,11 @@ var bugs = []bug{
 		caughtAs: "applied twice",
 	},
 	{
+		name: "found a journal that a coordinator remembers", file: "journal/replica/history.go",
+		from: " || len(c.cfg.RememberedBy()) > 0", to: "",
+		schedules: "TestSlips", caughtAs: "new machines have begun a second history",
+	},
+	{
 		name: "keep a leader that saves nothing", file: "journal/replica/headway.go",
 		from: "if h.stalled &&", to: "if false &&",
 		schedules: "TestSieges", caughtAs: "caught up and in touch",

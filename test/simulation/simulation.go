@@ -101,6 +101,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	outcome.Settled = w.now - healed
 	if c.slips {
 		c.reimage()
+		c.replaceEveryMachine()
 	}
 	return outcome
 }

@@ -36,7 +36,7 @@ func TestChangingMembers(t *testing.T) {
 
 func TestSlips(t *testing.T) {
 	testsize.Long(t)
-	playSchedules(t, *firstSeed|simulation.Slips, "replaced")
+	playSchedules(t, *firstSeed|simulation.Slips, "replaced", "all replaced")
 	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged",
 		"only removed ones reimaged")
 }

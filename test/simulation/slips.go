@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // replaceCutOff is an administrator who keeps replacing replicas that are only cut off.
@@ -64,6 +65,35 @@ func (c *cluster) reimage() {
 			if r := c.named(name); r.up && r.core.Status().CaughtUp && r.machine.applied < saved {
 				c.violate("promise 1: the journal has forked: %s has begun a second history", r.name)
 			}
+		}
+		return false
+	})
+}
+
+// replaceEveryMachine sets all replicas up anew, without their disks and folders. Only one coordinator is left to say
+// that there was a journal, and it calls one replica a second.
+func (c *cluster) replaceEveryMachine() {
+	i := slices.IndexFunc(c.coordinators, func(c *coordinator) bool { return c.remembers })
+	if c.violation != nil || len(c.replicas) == 1 || i < 0 {
+		return
+	}
+	witness, founders, turn := c.coordinators[i], c.replicas[:len(c.replicas[0].founders)], 0
+	c.note("all replaced", "and %s remembers", witness.name)
+	for _, r := range c.replicas {
+		r.crash(true)
+		r.disk, r.folder = disk.NewMemory(), folder{}
+	}
+	for _, r := range founders {
+		c.schedule(c.span(time.Second), r.start)
+	}
+	witness.every(time.Second, func() {
+		r := founders[turn%len(founders)]
+		turn++
+		witness.post(r.process, c.roundTrip/2, func() { r.rememberedBy = []string{witness.name} })
+	})
+	c.runUntil(c.now+longestFault, func() bool {
+		if slices.ContainsFunc(founders, func(r *replicaNode) bool { return r.up && r.core.Status().CaughtUp }) {
+			c.violate("promise 1: the journal has forked: new machines have begun a second history")
 		}
 		return false
 	})

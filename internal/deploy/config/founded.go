@@ -4,14 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 )
 
-// foundedFile, beside a replica's certificate, names the cluster once that has a history.
+// foundedFile, beside a member's certificate or its data, names the cluster once that has a history.
 const foundedFile = "founded"
-
-func (m *Member) foundedPath() string { return filepath.Join(m.Home, foundedFile) }
 
 // mark names the journal. That of a lone replica is never that of several, since a cluster cannot pass from one kind to
 // the other, and their replicas never talk.
@@ -25,18 +24,36 @@ func (m *Member) mark() string {
 var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?$`)
 
 // Founded reports whether [Member.NoteFounded] has left its mark. Any counts that is not plainly another journal's.
-func (m *Member) Founded() bool {
-	mark, _ := os.ReadFile(m.foundedPath())
-	_, missing := os.Lstat(m.foundedPath())
-	return m.Home != "" && missing == nil && (string(mark) == m.mark() || !wholeMark.Match(mark))
+func (m *Member) Founded() bool { return m.foundedIn(m.Home) }
+
+func (m *Member) foundedIn(dir string) bool {
+	path := filepath.Join(dir, foundedFile)
+	mark, _ := os.ReadFile(path)
+	_, missing := os.Lstat(path)
+	return dir != "" && missing == nil && (string(mark) == m.mark() || !wholeMark.Match(mark))
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.
-func (m *Member) NoteFounded() error {
-	if m.Home == "" || m.Founded() {
+func (m *Member) NoteFounded() error { return m.noteFoundedIn(m.Home) }
+
+func (m *Member) noteFoundedIn(dir string) error {
+	if dir == "" || m.foundedIn(dir) {
 		return nil
 	}
-	return atomicfile.Write(m.foundedPath(), []byte(m.mark()))
+	return atomicfile.Write(filepath.Join(dir, foundedFile), []byte(m.mark()))
+}
+
+// KeepMemory reads the member's [pki.Memory] from the marks in its own folder and any others, and keeps it there.
+func (m *Member) KeepMemory(others ...string) {
+	dirs := append(others, m.Home)
+	if slices.ContainsFunc(dirs, m.foundedIn) {
+		m.Identity.Memory.Learn("")
+	}
+	m.Identity.Memory.KeepBy(func() {
+		for _, dir := range dirs {
+			_ = m.noteFoundedIn(dir) // It still remembers for as long as it runs.
+		}
+	})
 }
 
 // CanNoteFounded returns the error that [Member.NoteFounded] would, and leaves no mark.

@@ -37,6 +37,7 @@ type Client struct {
 // Connect returns a client that acts as member. It dials the addresses in
 // member's layout or, unless locate is nil, what locate makes of them.
 func Connect(member *config.Member, locate wire.Locator) *Client {
+	member.KeepMemory()
 	c := &Client{
 		directory: member.Directory(),
 		requests:  wire.NewClient(member.Identity, pki.Replica),

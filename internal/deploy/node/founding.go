@@ -2,20 +2,73 @@ package node
 
 import (
 	"context"
-	"slices"
+	"os"
+	"path/filepath"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
+
+// apart reports whether the node runs apart from the authority's folder, which would know whether the journal has begun.
+func (c Config) apart() bool { return !c.Embedded && !c.Local }
+
+// remember has the node keep what it hears of the journal. A replica's data folder is the journal.
+func (c Config) remember() {
+	switch {
+	case !c.apart():
+	case c.Identity.Role == pki.Replica:
+		c.KeepMemory()
+	default:
+		c.KeepMemory(c.Dir)
+	}
+}
+
+// mayFoundAlone reports whether the node is a lone replica that is about to begin the journal.
+func (c Config) mayFoundAlone() bool {
+	_, missing := os.Lstat(filepath.Join(c.Dir, replica.FileName))
+	return c.Identity.Role == pki.Replica && len(c.Replicas) == 1 && c.apart() && missing != nil && !c.Founded()
+}
+
+// listenAlone gives the other members as long to speak up as several founders do.
+func (c Config) listenAlone(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(replica.ListenTicks)*replica.TickInterval)
+	defer cancel()
+	c.keepAsking(ctx)
+}
+
+// keepAsking asks the coordinators until somebody remembers the journal. They may not have this replica's address.
+func (c Config) keepAsking(ctx context.Context) {
+	for c.apart() && parallel.Sleep(ctx, leastGap) && !c.Identity.Memory.Known() {
+		c.askCoordinators(ctx)
+	}
+}
+
+// askCoordinators learns whether any remembers the journal, as each answer says.
+// So does one that knows of this replica's revocation, which only a journal can have saved.
+func (c Config) askCoordinators(ctx context.Context) {
+	client := wire.NewClient(c.Identity, pki.Coordinator)
+	defer client.Close()
+	for _, report := range askAll(ctx, client, config.Layout{Coordinators: c.Directory().Layout().Coordinators}) {
+		if report.witness.ShutsOut {
+			c.Identity.Memory.Learn(report.Name)
+		}
+	}
+}
 
 // hasBegun reports whether a replica must take it that the journal has a history, and so may not begin an empty one.
 // A first start looks just like the loss of every disk, so only a missing mark that could have been left shows one.
 // The doubt is set if the answer rests on nothing else.
 func (f *frame) hasBegun() (begun bool, doubt error) {
-	if f.Founded() || f.isShutOut() {
+	if f.apart() && len(f.Replicas) > 1 && !f.Identity.Memory.Known() {
+		f.askCoordinators(context.Background())
+	}
+	if f.Founded() || f.apart() && f.Identity.Memory.Known() {
 		return true, nil
 	}
 	if err := f.CanNoteFounded(); err != nil && !f.Found {
@@ -26,22 +79,13 @@ func (f *frame) hasBegun() (begun bool, doubt error) {
 	return false, nil
 }
 
-// isShutOut reports whether a coordinator knows of this replica's revocation, which only a journal can have saved.
-// That stops a removed founder whose address no later replica has.
-func (f *frame) isShutOut() bool {
-	if f.Embedded || f.Local || len(f.Replicas) == 1 { // Their layout is never old.
-		return false
-	}
-	client := wire.NewClient(f.Identity, pki.Coordinator)
-	defer client.Close()
-	reports := askAll(context.Background(), client, config.Layout{Coordinators: f.Directory().Layout().Coordinators})
-	return slices.ContainsFunc(reports, func(r selfReport) bool { return r.witness.ShutsOut })
-}
-
 // foundedNoter returns what leaves the mark, or leaves it again if it has gone. It warns of the first failure.
 func foundedNoter(f *frame) func() {
 	var warning sync.Once
 	return func() {
+		if f.apart() {
+			f.Identity.Memory.Learn("")
+		}
 		if err := f.NoteFounded(); err != nil {
 			warning.Do(func() {
 				f.Log.Warn("cannot note outside the data folder that the journal has begun", "error", err,

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,7 +55,7 @@ func (s *site) awaitOutcome() (begun bool) {
 func TestFoundersThatCanLeaveNoMarkBeginOnlyIfTold(t *testing.T) {
 	testsize.Long(t)
 	s := newEmptySite(t)
-	for _, found := range []bool{true, false} {
+	for _, found := range []bool{false, true} { // The other way round, the viewer would remember the journal.
 		for _, name := range founders {
 			s.startEmpty(s.member(name, pki.Replica).Identity, unwritable(t), found)
 		}
@@ -77,6 +79,56 @@ func TestFoundersThatACoordinatorShutsOutDoNotBegin(t *testing.T) {
 	if s.awaitOutcome() {
 		t.Error("they have begun a second history")
 	}
+}
+
+// The witness is the only member left, and has restarted since it saw the journal.
+func TestNewMachinesFoundNoJournalThatAMemberRemembers(t *testing.T) {
+	testsize.Long(t)
+	for _, replicas := range []int{1, 3} {
+		for _, witness := range []pki.Peer{{Name: "coordinator-1", Role: pki.Coordinator}, {Name: "worker-1", Role: pki.Worker}} {
+			t.Run(fmt.Sprint(replicas, witness.Name), func(t *testing.T) {
+				s := newSiteOf(t, replicas)
+				for _, name := range founders[:replicas] {
+					s.startEmpty(s.member(name, pki.Replica).Identity, t.TempDir(), false)
+				}
+				s.start(witness.Name, witness.Role)
+				s.eventually("the witness has seen the journal", s.member(witness.Name, witness.Role).Founded)
+				for _, stop := range s.stops {
+					stop()
+				}
+				s.start(witness.Name, witness.Role)
+				refusal := s.refusalOfNewMachines(founders[:replicas], witness.Name)
+				if !strings.Contains(refusal, witness.Name) {
+					t.Errorf("the refusal is %q", refusal)
+				}
+			})
+		}
+	}
+}
+
+// refusalOfNewMachines waits until one of them stops, names the witness or is healthy.
+func (s *site) refusalOfNewMachines(names []string, witness string) string {
+	ctx, stop := context.WithCancel(s.t.Context())
+	refusals := make(chan string, len(names)+1)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for _, name := range names {
+		cfg := Config{Member: s.member(name, pki.Replica), Name: name, Log: quiet, Found: true}
+		cfg.Home, cfg.Dir, cfg.Listener = unwritable(s.t), s.t.TempDir(), s.port(name)
+		running.Go(func() { refusals <- fmt.Sprint(Run(ctx, cfg)) })
+	}
+	viewer := Connect(s.member("viewer", pki.Viewer), nil)
+	defer viewer.Close()
+	for len(refusals) == 0 {
+		for _, n := range must.Have(viewer.Status(ctx)).Nodes[:len(names)] {
+			if n.Up && n.Condition == "" || strings.Contains(n.Detail, witness) {
+				return n.Detail
+			}
+		}
+		parallel.Sleep(ctx, replica.TickInterval)
+	}
+	return <-refusals
 }
 
 func TestALoneReplicaBeginsOnce(t *testing.T) {

@@ -43,9 +43,11 @@ type site struct {
 }
 
 // newEmptySite has started no node yet.
-func newEmptySite(t *testing.T) *site {
+func newEmptySite(t *testing.T) *site { return newSiteOf(t, 3) }
+
+func newSiteOf(t *testing.T, replicas int) *site {
 	t.Parallel()
-	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), replicas, 1))
 	s := &site{t, home, must.Have(home.Lease()), map[string]*pki.Identity{}, map[string]func(){}}
 	must.Have(s.lease.Listen(0))
 	t.Cleanup(func() { s.lease.Close() })

@@ -93,6 +93,7 @@ type frame struct {
 	metrics *prometheus.Registry
 	memory  *memory.Guard
 	part    part
+	port    *port // nil until it is open
 	revoked revocationList
 	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
 	lastWord wire.LastWord
@@ -102,10 +103,23 @@ type frame struct {
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
 func Run(ctx context.Context, cfg Config) error {
+	cfg.Log = cfg.Log.With("node", cfg.Name)
+	cfg.remember()
+	var early *port
+	if cfg.mayFoundAlone() {
+		if cfg.Listener != nil {
+			early = openPort(ctx, cfg)
+			defer early.close()
+		}
+		if cfg.listenAlone(ctx); ctx.Err() != nil {
+			return nil
+		}
+	}
 	f, err := assemble(cfg)
 	if err != nil {
 		return err
 	}
+	f.port = early
 	return f.run(ctx)
 }
 
@@ -121,7 +135,6 @@ func IsDataFolder(dir string) bool {
 }
 
 func assemble(cfg Config) (f *frame, err error) {
-	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
 	f.revoked.id = cfg.Identity
 	f.Directory().KeepIn(cfg.Dir)
@@ -166,7 +179,10 @@ func (f *frame) run(stop context.Context) error {
 			routes = f.around(routes)
 		}
 		guarded := wire.ShutOut(f.Identity, f.part.admit, f.lastWord, routes)
-		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
+		if f.port == nil {
+			f.port = openPort(ctx, f.Config)
+		}
+		group.Go(func() error { return f.port.serve(ctx, guarded) })
 	}
 	if f.Health != nil {
 		group.Go(func() error { return f.serveHealth(ctx) })

@@ -34,6 +34,7 @@ type replicaPart struct {
 	directory        *config.Directory
 	eraWarrant       string
 	noteFounded      func()
+	keepAsking       func(context.Context)
 	marked           atomic.Bool
 }
 
@@ -51,13 +52,13 @@ func newReplica(f *frame) (part, error) {
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
 		Needs: jobs.Needs(ledger), Addresses: urls, KnownRoster: known.Changes, Log: f.Log, Brief: f.Embedded,
-		Founded: begun, Listen: listen, Herald: herald,
+		Founded: begun, RememberedBy: f.Identity.Memory.Tellers, Listen: listen, Herald: herald,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
 	})
-	if doubt != nil && errors.Is(err, replica.ErrLost) {
-		return nil, doubt
+	if errors.Is(err, replica.ErrLost) {
+		return nil, cmp.Or[error](doubt, replica.Lost(f.Identity.Memory.Tellers()...))
 	} else if err != nil {
 		return nil, err
 	}
@@ -70,6 +71,7 @@ func newReplica(f *frame) (part, error) {
 		eraWarrant:  f.EraWarrant(),
 		embedded:    f.Embedded,
 		noteFounded: foundedNoter(f),
+		keepAsking:  f.keepAsking,
 		revoked:     &f.revoked,
 		alone:       len(f.Replicas) == 1,
 		compute:     wire.NewClient(f.Identity, pki.Coordinator),
@@ -175,6 +177,7 @@ func (r *replicaPart) run(ctx context.Context) error {
 	defer r.surveys.Close()
 	defer r.peers.jury.dismiss()
 	go r.followMoves(ctx)
+	go r.keepAsking(ctx)
 	go r.revoked.keepFresh(ctx)
 	reread := time.NewTicker(rereadAfter)
 	defer reread.Stop()
@@ -255,6 +258,8 @@ func (r *replicaPart) describe(report *selfReport) {
 		report.Note(service.CannotWrite, "cannot write: "+status.DiskError)
 	case status.Stalled:
 		report.Note(service.CannotWrite, "cannot write: most replicas' disks are full")
+	case status.MajorityLost && report.Empty:
+		report.Note(service.MajorityLost, replica.Lost(r.revoked.id.Memory.Tellers()...).Error())
 	case status.MajorityLost:
 		report.Note(service.MajorityLost, replica.ErrMajorityLost.Error())
 	case !status.CaughtUp:

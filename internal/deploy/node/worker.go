@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -19,7 +20,8 @@ import (
 // and when a replica has news.
 const workerRereadAfter = 30 * time.Second
 
-// mostNewsPause bounds the wait before the next replica is asked for news. It doubles while all of them fail.
+// mostNewsPause bounds the wait before the next replica is asked for news. It doubles while all of them fail,
+// unless none can be reached: their replacements must hear from a worker while they listen.
 const mostNewsPause = 8 * time.Second
 
 // newsPingAfter is longer than a server waits before it pings, which is then all that the wait for news costs.
@@ -65,6 +67,7 @@ func (w workerPart) followNews(ctx context.Context) {
 	client := wire.NewClient(w.revoked.id, pki.Replica).Unhurried(newsPingAfter)
 	defer client.Close()
 	known := len(w.revoked.id.Revoked.Keys())
+	reached := false
 	for turn, pause := rand.Uint(), rereadAfter; ctx.Err() == nil; {
 		replicas := w.directory.Voters()
 		count, err := api.AwaitRevocationNews(ctx, client, replicas[turn%uint(len(replicas))], known)
@@ -76,11 +79,17 @@ func (w workerPart) followNews(ctx context.Context) {
 			continue
 		}
 		turn++
+		reached = reached || !errors.Is(err, wire.ErrUnreachable)
 		client.Close()
 		parallel.Sleep(ctx, pause)
-		if turn%uint(len(replicas)) == 0 {
-			pause = min(2*pause, mostNewsPause)
+		if turn%uint(len(replicas)) != 0 {
+			continue
 		}
+		pause = min(2*pause, mostNewsPause)
+		if !reached {
+			pause = rereadAfter
+		}
+		reached = false
 	}
 }
 

@@ -34,6 +34,8 @@ type CoreConfig struct {
 	Listed []string
 	// Founded is set unless it is known, from outside the disk, that the journal has yet to begin.
 	Founded bool
+	// RememberedBy names the other members who have said so far that it has begun. It is optional.
+	RememberedBy func() []string
 	// Listen is ListenTicks, or 0 if KnownRoster is sure to be the latest.
 	Listen int
 	// Random draws the boot ID and the election timeouts. It must differ on every start.
@@ -142,6 +144,9 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 256)
 	cfg.PageBytes = cmp.Or(cfg.PageBytes, 1<<20)
+	if cfg.RememberedBy == nil {
+		cfg.RememberedBy = func() []string { return nil }
+	}
 	if cfg.Now == nil {
 		cfg.Now = func() time.Time { return time.Time{} }
 	}

@@ -17,6 +17,7 @@ import (
 //      listens for as long as such a call may take, and neither stands nor votes meanwhile. Whoever knows of a
 //      change or a recovery keeps calling the founders, and every replica that has been removed.
 //  13. A replica gives no vote to an empty log unless it knows that no history has begun. A lone one makes no new file.
+//      Any member's word that one has begun is enough, and the listening of point 12 leaves time for that.
 //  14. A history's first leader draws a label for it. Replicas that have committed under different labels never talk.
 //
 // The last keeps two histories from being mixed, if nothing could tell the founders of the second about the first.
@@ -33,7 +34,8 @@ func (c *Core) listening() bool { return !c.caughtUp && c.listened < c.cfg.Liste
 
 // startsOver reports whether a log is empty although the cluster has a history.
 func (c *Core) startsOver(log lineage) bool {
-	return log == lineage{} && (c.cfg.Founded || c.cfg.Identity.Era > 0) && !c.alone()
+	return log == lineage{} && !c.alone() &&
+		(c.cfg.Founded || c.cfg.Identity.Era > 0 || len(c.cfg.RememberedBy()) > 0)
 }
 
 // allLost reports whether point 13 holds every replica back.

@@ -44,12 +44,13 @@ type Config struct {
 	Identity Identity
 	Dir      string
 	Machine  StateMachine
-	// Needs, Format, KnownRoster, Founded and Listen are as in CoreConfig.
-	Needs       Needs
-	Format      int
-	KnownRoster uint64
-	Founded     bool
-	Listen      int
+	// Needs, Format, KnownRoster, Founded, RememberedBy and Listen are as in CoreConfig.
+	RememberedBy func() []string
+	Needs        Needs
+	Format       int
+	KnownRoster  uint64
+	Founded      bool
+	Listen       int
 	// Brief is set if the replica lives only as long as a command. It then knows no Arrival from before it
 	// caught up, or else every blob would always be new to it.
 	Brief bool
@@ -136,7 +137,8 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
-		Founded: cfg.Founded, Listen: cfg.Listen, Listed: slices.Sorted(maps.Keys(cfg.Addresses)),
+		Founded: cfg.Founded, RememberedBy: cfg.RememberedBy, Listen: cfg.Listen,
+		Listed:       slices.Sorted(maps.Keys(cfg.Addresses)),
 		MostLogBytes: int(memory.Budget() / 4), CheckpointEvery: checkpointEvery,
 
 		Needs: cfg.Needs, Now: now, Aside: n.aside,

@@ -48,9 +48,13 @@ var (
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
 
-// Lost returns ErrLost with the ways out.
-func Lost() *fault.Error {
-	return fault.Unavailablef("%w", ErrLost).WithFix("put the data back, as by mounting its volume; " +
+// Lost returns ErrLost with the members who remember the journal, and the ways out.
+func Lost(rememberedBy ...string) *fault.Error {
+	var who string
+	if len(rememberedBy) > 0 {
+		who = " (it is remembered by " + strings.Join(rememberedBy, ", ") + ")"
+	}
+	return fault.Unavailablef("%w%s", ErrLost, who).WithFix("put the data back, as by mounting its volume; " +
 		"or `rollcall restore` a backup into a new folder or cluster; to begin afresh, use a new one too")
 }
 

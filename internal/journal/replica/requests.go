@@ -296,7 +296,7 @@ func (c *Core) unavailable() error {
 	case c.removed(name):
 		return fault.Unavailablef("journal replica %s has been removed from the cluster", name)
 	case c.allLost():
-		return Lost()
+		return Lost(c.cfg.RememberedBy()...)
 	case c.majorityLost():
 		return ErrMajorityLost
 	case foreign >= 0:

@@ -25,6 +25,8 @@ type Identity struct {
 	Peer
 	// Revoked holds the keys that this member no longer accepts, of servers or of clients.
 	Revoked Revoked
+	// Memory is passed on with each of this member's calls and answers.
+	Memory Memory
 
 	current atomic.Pointer[credentials]
 }

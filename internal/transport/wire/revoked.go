@@ -71,10 +71,13 @@ type transport struct {
 }
 
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	tellFounded(t.id, request.Header)
 	response, err := t.Transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
+	hearFounded(t.id, response.Header, response.TLS)
 	if err := t.checkKey(response); err != nil {
 		_ = response.Body.Close() // Nobody reads it.
 		return nil, err

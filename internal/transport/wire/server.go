@@ -21,7 +21,7 @@ const (
 // a caller is served sooner by another node than by one that is stopping.
 func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
-		Handler:     handler,
+		Handler:     remembering(id, handler),
 		TLSConfig:   id.ServerTLS(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
