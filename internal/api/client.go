@@ -49,10 +49,11 @@ func (c *Client) write(ctx context.Context, path string, request sendable, id *s
 	if err := request.Delivered().Begin(ctx, c); err != nil {
 		return journal.Run{}, err
 	}
-	since := request.Delivered().Since
-	*id = cmp.Or(*id, journal.NewRequestID(since))
-	return post[journal.Run](ctx, c.replicas, fmt.Sprint(path, "?since=", since), request)
+	*id = cmp.Or(*id, journal.NewRequestID(request.Delivered().Since))
+	return post[journal.Run](ctx, c.replicas, path+since(request), request)
 }
+
+func since(request sendable) string { return fmt.Sprint("?since=", request.Delivered().Since) }
 
 // Version implements service.Service.
 func (c *Client) Version(ctx context.Context) (uint64, error) {
@@ -82,7 +83,7 @@ func (c *Client) TryStep(ctx context.Context, request service.StepRequest) (serv
 	if err := journal.CheckName(request.Run); err != nil {
 		return service.Trial{}, err
 	}
-	return post[service.Trial](ctx, c.replicas, runPath(request.Run)+"/dry-runs", request)
+	return post[service.Trial](ctx, c.replicas, runPath(request.Run)+"/dry-runs"+since(&request), request)
 }
 
 // Approve implements service.Service.
@@ -110,7 +111,7 @@ func (c *Client) TryAmend(ctx context.Context, request service.AmendRequest) (se
 	if err := journal.CheckName(request.Run); err != nil {
 		return service.Preview{}, err
 	}
-	return post[service.Preview](ctx, c.replicas, runPath(request.Run)+"/amendments/dry-runs", request)
+	return post[service.Preview](ctx, c.replicas, runPath(request.Run)+"/amendments/dry-runs"+since(&request), request)
 }
 
 // Branch implements service.Service.

@@ -104,7 +104,11 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 			return err
 		}
 	}
-	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+	with := a.withService
+	if dryRun {
+		with = a.withDryRun
+	}
+	return with(cmd, func(ctx context.Context, svc service.Service) error {
 		var run journal.Run
 		var revised revision
 		tried := &previewer{Service: svc}

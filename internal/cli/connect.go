@@ -30,7 +30,7 @@ func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.
 			ctx = wire.WithSession(ctx)
 		}
 		witness := &writeWitness{Service: svc}
-		err := a.explain(witness, service.Cancellable(ctx, witness, use))
+		err := a.explain(witness, witness.blameDeletion(ctx, service.Cancellable(ctx, witness, use)))
 		if witness.listed.Load() {
 			a.witness = witness
 		}

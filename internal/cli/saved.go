@@ -78,12 +78,45 @@ func writeTo[Request any, Write service.Write[Request]](
 	ctx context.Context, w *writeWitness, name string,
 	write func(context.Context, Request) (journal.Run, error), request Request,
 ) (journal.Run, error) {
-	if run, known := w.read.Load(name); known {
-		if err := Write(&request).Delivered().ForRun(ctx, w.Service, run.(journal.Run)); err != nil {
-			return journal.Run{}, err
-		}
+	if err := w.keepToRun(ctx, name, Write(&request).Delivered()); err != nil {
+		return journal.Run{}, err
 	}
 	return w.note(write(ctx, request))
+}
+
+// keepToRun ties a write to the run that the command has read, if any. It fails if that has been deleted.
+func (w *writeWitness) keepToRun(ctx context.Context, name string, write *service.Delivery) error {
+	if run, known := w.read.Load(name); known {
+		return write.ForRun(ctx, w.Service, run.(journal.Run))
+	}
+	return nil
+}
+
+// blameDeletion names the cause if something is not found because a run that the command has read is gone.
+func (w *writeWitness) blameDeletion(ctx context.Context, err error) error {
+	if fault.KindOf(err) != fault.NotFound || w.saved.Load() != nil {
+		return err
+	}
+	for name := range w.read.Range {
+		if gone := w.keepToRun(ctx, name.(string), new(service.Delivery)); fault.IsFinal(gone) {
+			return gone
+		}
+	}
+	return err
+}
+
+func (w *writeWitness) TryStep(ctx context.Context, request service.StepRequest) (service.Trial, error) {
+	if err := w.keepToRun(ctx, request.Run, &request.Delivery); err != nil {
+		return service.Trial{}, err
+	}
+	return w.Service.TryStep(ctx, request)
+}
+
+func (w *writeWitness) TryAmend(ctx context.Context, request service.AmendRequest) (service.Preview, error) {
+	if err := w.keepToRun(ctx, request.Run, &request.Delivery); err != nil {
+		return service.Preview{}, err
+	}
+	return w.Service.TryAmend(ctx, request)
 }
 
 func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {

@@ -45,10 +45,12 @@ If the record began with --approvals, other operators must first run "rollcall a
 			if cmd.Flags().Changed("seal") && request.Approval == "" {
 				return fault.BadInputf("--seal is empty").WithFix("give the seal of the report that you have read")
 			}
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				if dryRun {
+			if dryRun {
+				return a.withDryRun(cmd, func(ctx context.Context, svc service.Service) error {
 					return a.tryStep(ctx, svc, request)
-				}
+				})
+			}
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				run, err := a.step(ctx, svc, request, noWait)
 				if err != nil {
 					return err
@@ -85,19 +87,19 @@ If the record began with --approvals, other operators must first run "rollcall a
 func (a *app) step(
 	ctx context.Context, svc service.Service, request service.StepRequest, noWait bool,
 ) (run journal.Run, err error) {
-	if !request.PerformedAt.IsZero() {
-		run, err = svc.Run(ctx, request.Run)
-		if err == nil {
-			request, err = approved(run, request)
+	send := func(request service.StepRequest) (err error) {
+		if noWait {
+			run, err = svc.Step(ctx, request)
+		} else {
+			run, err = service.StepWhenReady(ctx, svc, request, service.Wait{Patience: patience(ctx)})
 		}
-		if err != nil {
-			return run, err
-		}
+		return err
 	}
-	if noWait {
-		run, err = svc.Step(ctx, request)
-	} else {
-		run, err = service.StepWhenReady(ctx, svc, request, service.Wait{Patience: patience(ctx)})
+	if request.PerformedAt.IsZero() {
+		err = send(request)
+	} else if run, err = svc.Run(ctx, request.Run); err == nil {
+		// A reason must not come to answer an objection that is newer than the command.
+		err = sendWithSeal(ctx, svc, run, request, request.Reason == "", send)
 	}
 	if err != nil {
 		return run, err
@@ -114,16 +116,38 @@ func (a *app) step(
 	return run, nil
 }
 
-// approved returns the request for a run's next step with the present seal, unless it names one. An irreversible step
-// of a real rollover must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
+// sendWithSeal sends the step as approved. With again set, it does so anew if it has lost a race for the seal.
+func sendWithSeal(
+	ctx context.Context, svc service.Service, run journal.Run, request service.StepRequest, again bool,
+	send func(service.StepRequest) error,
+) error {
+	for {
+		sealed, err := approved(run, request)
+		if err != nil {
+			return err
+		}
+		refusal := send(sealed)
+		if !again || !run.Actual || request.Approval != "" || fault.KindOf(refusal) != fault.Refused {
+			return refusal
+		}
+		now, err := svc.Run(ctx, run.Name)
+		if err != nil || now.Head == run.Head || now.Approval != "" && now.Approval == run.Approval {
+			return refusal
+		}
+		run = now
+	}
+}
+
+// approved returns the request for a real rollover's next step with the present seal, unless it names one. An
+// irreversible step must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
 func approved(run journal.Run, request service.StepRequest) (service.StepRequest, error) {
 	phase, _ := run.Find(request.Step)
-	if phase != run.Saved+1 {
+	if !run.Actual || phase != run.Saved+1 {
 		return request, nil
 	}
-	request.SealUnread = run.Actual && request.Approval == "" && run.Approval != ""
+	request.SealUnread = request.Approval == "" && run.Approval != ""
 	request.Approval = cmp.Or(request.Approval, run.Approval)
-	if run.Actual && run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
+	if run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
 		return request, jobs.CheckModel(run.Inputs)
 	}
 	return request, nil
@@ -137,11 +161,11 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	if err != nil && !errors.Is(err, service.ErrStalled) {
 		return err
 	}
-	request, err = approved(run, request)
-	if err != nil {
+	var trial service.Trial
+	err = sendWithSeal(ctx, svc, run, request, true, func(request service.StepRequest) (err error) {
+		trial, err = svc.TryStep(ctx, request)
 		return err
-	}
-	trial, err := svc.TryStep(ctx, request)
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package journal
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // formatSubjects ties an answer, and a registration that resumes a run, to the run that had the name when the write
 // began. It ties a sweep's cancellation to the sweep, and no longer to its first run.
@@ -74,6 +77,17 @@ func (l *Ledger) checkSameRun(c Command) error {
 		}
 	}
 	return nil
+}
+
+// RunOfAttempt is Run for the attempt that ctx belongs to, which never sees a later run of the same name.
+func (s *Store) RunOfAttempt(ctx context.Context, name string) (Run, error) {
+	run, err := s.Run(ctx, name)
+	if err != nil {
+		return run, err
+	}
+	s.ledger.mu.RLock()
+	defer s.ledger.mu.RUnlock()
+	return run, s.ledger.checkSameRun(Command{Format: CommandFormat, Run: name, Attempt: attemptOf(ctx)})
 }
 
 // resumesNamedRun leaves out the runs of sweeps and forecasts, whose names stand for their inputs.

@@ -23,26 +23,29 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 		w.intent = append(w.intent, "retract", request.Retract)
 	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
-		return l.amendWith(ctx, request, l.save)
+		changes, err := l.changesOf(ctx, request)
+		if err != nil {
+			return journal.Run{}, err
+		}
+		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
+			return l.amend(ctx, run, changes, request, l.save)
+		})
 	})
 }
 
-func (l *Local) amendWith(ctx context.Context, request AmendRequest, decide decider) (journal.Run, error) {
+// changesOf reads the plan and the population of an amendment, and checks that it asks for something.
+func (l *Local) changesOf(ctx context.Context, request AmendRequest) (draft, error) {
 	changes, err := l.readDraft(ctx, request.Plan, request.Population)
-	if err != nil {
-		return journal.Run{}, err
-	}
 	switch updates := request.revises(); {
+	case err != nil:
 	case changes.plan == nil && changes.manifest == nil && !updates && !request.NewModel:
-		return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
+		err = fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
 	case changes.manifest != nil && updates:
-		return journal.Run{}, fault.BadInputf("an amendment takes a population or an update, and not both")
+		err = fault.BadInputf("an amendment takes a population or an update, and not both")
 	case present(request.Retract) && strings.TrimSpace(request.Reason) == "":
-		return journal.Run{}, fault.BadInputf("a retraction needs a reason").WithFix("say why the facts were wrong")
+		err = fault.BadInputf("a retraction needs a reason").WithFix("say why the facts were wrong")
 	}
-	return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-		return l.amend(ctx, run, changes, request, decide)
-	})
+	return changes, err
 }
 
 func (l *Local) amend(

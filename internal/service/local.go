@@ -24,6 +24,8 @@ type Config struct {
 	ReviewLogs, ReviewJumps Reviewer
 	// LendHoldings asks a coordinator for those. It may be nil too.
 	LendHoldings func(context.Context, HoldingsRequest) ([][]byte, error)
+	// Embedded is set if the replica runs inside a command, so that nobody has chosen to upgrade it.
+	Embedded bool
 }
 
 // Local is the Service of one journal replica.
@@ -36,6 +38,8 @@ type Local struct {
 	compute Compute
 	signer  Signer
 	survey  func(ctx context.Context) Status
+
+	embedded bool
 
 	reviewLogs, reviewJumps Reviewer
 	lendHoldings            func(context.Context, HoldingsRequest) ([][]byte, error)
@@ -53,7 +57,7 @@ type Local struct {
 // NewLocal returns the service of a replica.
 func NewLocal(config Config) *Local {
 	return &Local{
-		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
+		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey, embedded: config.Embedded,
 		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps, lendHoldings: config.LendHoldings,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),

@@ -40,20 +40,23 @@ type Redecision struct {
 // TryAmend implements Service. It takes the way of an amendment up to the ledger, which decides on a copy of the run.
 func (l *Local) TryAmend(ctx context.Context, request AmendRequest) (preview Preview, err error) {
 	request.RequestID = ""
-	try := func(ctx context.Context, d *draft, command journal.Command) (_ journal.Run, err error) {
-		command.Actor = actor(ctx)
-		preview, err = l.preview(ctx, *d, command)
-		return journal.Run{}, err
+	changes, err := l.changesOf(ctx, request)
+	if err != nil {
+		return preview, askForChunks(err)
 	}
-	_, err = l.amendWith(ctx, request, try)
+	err = l.dryRun(ctx, request.Delivery, request.Run, func(ctx context.Context, run journal.Run) error {
+		try := func(ctx context.Context, d *draft, command journal.Command) (_ journal.Run, err error) {
+			command.Actor = actor(ctx)
+			preview, err = l.preview(ctx, run, *d, command)
+			return journal.Run{}, err
+		}
+		_, err := l.amend(ctx, run, changes, request, try)
+		return err
+	})
 	return preview, askForChunks(err)
 }
 
-func (l *Local) preview(ctx context.Context, d draft, command journal.Command) (p Preview, _ error) {
-	run, err := l.store.Run(ctx, command.Run)
-	if err != nil {
-		return p, err
-	}
+func (l *Local) preview(ctx context.Context, run journal.Run, d draft, command journal.Command) (p Preview, _ error) {
 	forecast, _, err := l.store.Try(ctx, command)
 	if err == nil && (forecast.Inputs != run.Inputs || !run.Complete() || run.AwaitsSeeds()) {
 		forecast, err = l.rehearseAside(ctx, run, d, command.Amend.Outline, run.Saved, "the dry run of an amendment")

@@ -252,6 +252,9 @@ func (l *Local) forecast(
 func (l *Local) rehearseAside(
 	ctx context.Context, run journal.Run, d draft, outline journal.Outline, shared int, note string,
 ) (journal.Run, error) {
+	if err := l.checkNoUpgrade(ctx); err != nil {
+		return run, err
+	}
 	name := l.forecastName(ctx, run, shared, outline.Inputs)
 	branch, err := l.write(aside(ctx), d, journal.Command{
 		Run: name, Note: note,

@@ -29,8 +29,16 @@ type Trial struct {
 }
 
 // TryStep implements Service. It takes the way of a step up to the ledger, which decides on a copy of the run.
-func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error) {
+func (l *Local) TryStep(ctx context.Context, request StepRequest) (trial Trial, err error) {
 	request.PerformedAt, request.RequestID = request.PerformedAt.Truncate(time.Second).UTC(), ""
+	err = l.dryRun(ctx, request.Delivery, request.Run, func(ctx context.Context, run journal.Run) (err error) {
+		trial, err = l.tryStep(ctx, run, request)
+		return err
+	})
+	return trial, err
+}
+
+func (l *Local) tryStep(ctx context.Context, run journal.Run, request StepRequest) (Trial, error) {
 	trial := Trial{Run: request.Run, Step: request.Step}
 	var changed *draft
 	try := func(ctx context.Context, d *draft, command journal.Command) (journal.Run, error) {
@@ -39,36 +47,26 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 		trial.Entries = append([]journal.Entry{}, entries...)
 		return after, err
 	}
-	var phase int
-	judged, err := l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
-		if _, err := l.step(ctx, run, request, try); err != nil {
-			return run, err
-		}
-		phase, _ = run.Find(request.Step)
-		if err := l.foreseeVeto(ctx, run, phase); err != nil {
-			return run, err
-		}
-		if changed == nil && !slices.Contains(run.ReportsFor(phase), nil) {
-			return run, nil
-		}
-		return l.forecastTrial(ctx, run, changed, phase)
-	})
-	if err != nil {
+	if _, err := l.step(ctx, run, request, try); err != nil {
 		return trial, err
 	}
-	shown, err := l.Report(ctx, request.Run)
-	if err != nil {
-		return trial, err
-	}
-	trial.Signals, trial.Watch = shown.Signals, shown.Watch
-	trial.Objections = shown.Objections
 	for i := range trial.Entries {
 		trial.Entries[i].Hash = ""
 	}
-	if judged.Name != request.Run {
-		trial.Forecast = judged.Name
+	phase, _ := run.Find(request.Step)
+	if err := l.foreseeVeto(ctx, run, phase); err != nil {
+		return trial, err
 	}
-	return trial, l.judgeTrial(ctx, &trial, judged, phase)
+	shown, err := l.Report(ctx, request.Run)
+	trial.Signals, trial.Watch, trial.Objections = shown.Signals, shown.Watch, shown.Objections
+	if err == nil && (changed != nil || slices.Contains(run.ReportsFor(phase), nil)) {
+		run, err = l.forecastTrial(ctx, run, changed, phase)
+		trial.Forecast = run.Name
+	}
+	if err != nil {
+		return trial, err
+	}
+	return trial, l.judgeTrial(ctx, &trial, run, phase)
 }
 
 // forecastTrial computes the reports that a step would wait for. The draft is nil if it changes no input.

@@ -115,14 +115,20 @@ func (l *Local) follow(
 	ctx context.Context, name string, decide func(journal.Run) (journal.Run, error),
 ) (journal.Run, error) {
 	for {
-		run, err := l.store.Run(ctx, name)
+		run, err := l.store.RunOfAttempt(ctx, name)
 		if err != nil {
-			return run, err
+			return journal.Run{}, err
 		}
 		run, err = decide(run)
-		if !errors.Is(err, journal.ErrStale) {
-			return run, err
+		if errors.Is(err, journal.ErrStale) {
+			continue
 		}
+		if fault.IsFinal(err) { // A deletion may have taken its inputs away meanwhile.
+			if _, gone := l.store.RunOfAttempt(ctx, name); fault.KindOf(gone) == fault.NotFound {
+				err = gone
+			}
+		}
+		return run, err
 	}
 }
 

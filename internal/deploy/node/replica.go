@@ -104,6 +104,7 @@ func newReplica(f *frame) (part, error) {
 	compute.Follow(r.directory.Coordinators)
 	local := service.NewLocal(service.Config{
 		Store:      store,
+		Embedded:   f.Embedded,
 		Signer:     notedSigner{f.Identity, f.NoteSigner},
 		Compute:    compute,
 		ReviewLogs: observe.ReviewBy(compute.Review), ReviewJumps: watch.Review, LendHoldings: compute.Holdings,

@@ -144,7 +144,7 @@ func TestReplicaRefusesAnotherClustersData(t *testing.T) {
 	run := func() error {
 		member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1)).
 			Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
-		return Run(stopped, Config{Member: member, Name: "replica-1", Dir: dir, Log: slog.New(slog.DiscardHandler)})
+		return Run(stopped, Config{Member: member, Name: "replica-1", Dir: dir, Log: quiet, Local: true})
 	}
 	if err := run(); err != nil {
 		t.Fatal(err)

@@ -53,7 +53,19 @@ func (m *memoryLog) Propose(ctx context.Context, command []byte) (any, error) {
 	return outcome, nil
 }
 
-func (m *memoryLog) Barrier(ctx context.Context) error { return ctx.Err() }
+type beforeReadsKey struct{}
+
+// BeforeReads returns a context with which each read of the journal first calls do.
+func BeforeReads(ctx context.Context, do func()) context.Context {
+	return context.WithValue(ctx, beforeReadsKey{}, do)
+}
+
+func (m *memoryLog) Barrier(ctx context.Context) error {
+	if do, ok := ctx.Value(beforeReadsKey{}).(func()); ok {
+		do()
+	}
+	return ctx.Err()
+}
 
 func (m *memoryLog) Changed() <-chan struct{} {
 	m.mu.Lock()
