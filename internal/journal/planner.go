@@ -39,15 +39,15 @@ func (l *Ledger) checkPlanner(c Command) error {
 	case l.touchesRollover(c):
 		return refusePlanner("write to the record of a real rollover")
 	case l.changesNamedRun(c):
-		return l.checkOwner(c.Actor, []string{c.Run})
+		return l.checkOwner(c, []string{c.Run})
 	case c.Register != nil, c.Branch != nil, c.KeepStudy != nil && c.Format < formatOwnRuns:
 		return nil // These change no run of a colleague's, but one that sweeps share.
 	case c.Delete != nil && c.Delete.Sweep != "":
-		return l.checkOwner(c.Actor, c.Delete.Runs, c.Delete.Sweep)
+		return l.checkOwner(c, c.Delete.Runs, c.Delete.Sweep)
 	case c.Delete != nil:
-		return l.checkOwner(c.Actor, c.Delete.Runs)
+		return l.checkOwner(c, c.Delete.Runs)
 	}
-	return l.checkOwner(c.Actor, append([]string{c.Run}, c.CancelAlso...), c.CancelSweeps...)
+	return l.checkOwner(c, append([]string{c.Run}, c.CancelAlso...), c.CancelSweeps...)
 }
 
 // formatOwnRuns keeps a planner from moving a colleague's run on, adding to it, or having its writes refused.
@@ -93,7 +93,8 @@ func (l *Ledger) touchesRollover(c Command) bool {
 }
 
 // checkOwner demands that an actor has begun some sweeps, and created those of the runs that no other sweep shares.
-func (l *Ledger) checkOwner(actor string, runs []string, sweeps ...string) error {
+func (l *Ledger) checkOwner(c Command, runs []string, sweeps ...string) error {
+	actor := c.Actor
 	for _, sweep := range sweeps {
 		if !l.began(actor, sweep) {
 			return refusePlanner("change the sweep " + sweep + ", which is a colleague's")
@@ -101,11 +102,24 @@ func (l *Ledger) checkOwner(actor string, runs []string, sweeps ...string) error
 	}
 	other := func(sweep string) bool { return len(sweeps) > 0 && !slices.Contains(sweeps, sweep) }
 	for _, name := range runs {
-		if s := l.runs[name]; s != nil && s.createdBy != actor && !slices.ContainsFunc(s.Sweeps, other) {
+		if s := l.runs[name]; s != nil && s.createdBy != actor && !slices.ContainsFunc(s.Sweeps, other) &&
+			!l.servesOwnRun(c, s) {
 			return refusePlanner("change run " + name + ", which is " + s.createdBy + "'s")
 		}
 	}
 	return nil
+}
+
+// formatOwnBranches gives a planner the runs that a colleague's command has made for the sake of their rehearsal.
+const formatOwnBranches = 8
+
+// servesOwnRun reports whether a run goes with a rehearsal of the sender's, as the branch of a dry run does.
+func (l *Ledger) servesOwnRun(c Command, s *Summary) bool {
+	parent := l.runs[s.Parent]
+	if c.Format < formatOwnBranches || !s.GoesWithParent() || parent == nil || parent.actual || parent.created >= s.created {
+		return false
+	}
+	return parent.createdBy == c.Actor || l.servesOwnRun(c, parent)
 }
 
 // began reports whether an actor has created some run for a sweep.

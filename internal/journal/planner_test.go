@@ -25,10 +25,16 @@ func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 		{Actor: "ann", Run: "s2", Register: swept("anns-sweep")},
 		{Actor: "pat", Run: "s2", Register: swept("own-sweep")},
 	}
+	for _, parent := range []string{"own", "anns"} {
+		forecast := journal.Branch{Register: *swept(""), Parent: parent, ParentInputs: o.Inputs}
+		setting = append(setting, journal.Command{Actor: "ann", Run: parent + "-forecast-01234567", Branch: &forecast})
+	}
 	branch := &journal.Branch{Register: rehearsal, Parent: "real", ParentInputs: o.Inputs}
 	allowed := []journal.Command{
 		{Run: "new", Register: &rehearsal},
 		{Run: "new", Branch: branch},
+		{Run: "own", Delete: &journal.Delete{Runs: []string{"own", "own-forecast-01234567"}}},
+		{Run: "own", Cancel: true, CancelAlso: []string{"own-forecast-01234567"}},
 		{Run: "own-sweep", Delete: &journal.Delete{Runs: []string{"s1"}, Sweep: "own-sweep"}},
 		{Run: "s1", Cancel: true, CancelAlso: []string{"s2"}, CancelSweeps: []string{"own-sweep"}},
 	}
@@ -36,6 +42,7 @@ func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 		{Run: "new", Register: &actual},
 		{Run: "cancelled", Register: &rehearsal},
 		{Run: "s2", Register: &rehearsal},
+		{Run: "anns-forecast-01234567", Cancel: true},
 		{Run: "real", Register: &rehearsal, Note: "A remark"},
 		{Run: "real", KeepStudy: must.Have(journal.NewKeepStudy("remedy", at, []byte("{}")))},
 		{Run: "real-forecast-01234567", Branch: branch},

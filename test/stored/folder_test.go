@@ -192,3 +192,21 @@ func TestEveryRunMovesOnToThisModel(t *testing.T) {
 		rollcall(t, u.data(), "journal", "--verify", record, "--rehearse")
 	})
 }
+
+func TestADryRunLeavesAFolderToItsRelease(t *testing.T) {
+	testsize.Long(t)
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		runs := slices.DeleteFunc(must.Have(u.ledger(t).Runs()), func(r journal.Run) bool { return !r.Actual })
+		if u.ledger(t).Format() != journal.CommandFormat-1 || len(runs) == 0 {
+			t.Skip("it is not the last release's")
+		}
+		var preview struct{ Entries []journal.Entry }
+		shown := rollcall(t, u.data(), "amend", runs[0].Name, "--new-model", "--dry-run", "--json")
+		check(t, json.Unmarshal(shown, &preview))
+		rollcall(t, u.data(), "backup", u.path("after"))
+		after := must.Have(jobs.ReadBackup(bytes.NewReader(u.read("after"))))
+		if len(preview.Entries) == 0 || after.Format() == journal.CommandFormat {
+			t.Errorf("it has shown %d entries, and left format %d", len(preview.Entries), after.Format())
+		}
+	})
+}
