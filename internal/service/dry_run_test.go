@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -97,17 +98,19 @@ func TestNoRequestReachesALaterRunOfTheSameName(t *testing.T) {
 
 func TestARequestThatADeletionOvertakesNamesIt(t *testing.T) {
 	for i := range requestsOf(nil, service.Delivery{}) {
-		raced(t, func(c *servicetest.Cluster) (request, colleague func(context.Context)) {
-			rehearseBaseline(t, c)
-			settled(t, c, "a")
-			return func(ctx context.Context) {
-					err := requestsOf(c, service.Delivery{})[i](ctx)
-					if err != nil && !strings.HasPrefix(err.Error(), "a was deleted") {
-						t.Errorf("request %d gave %v", i, err)
-					}
-				}, func(ctx context.Context) {
-					must.Have(c.Delete(ctx, service.RunRequest{Run: "a"}))
-				}
+		var c servicetest.Cluster
+		var armed atomic.Bool
+		c.Store = journaltest.BeforeBlobs(func() {
+			if armed.CompareAndSwap(true, false) {
+				must.Have(c.Delete(t.Context(), service.RunRequest{Run: "a"}))
+			}
 		})
+		c.Local = service.NewLocal(service.Config{Store: c.Store, Compute: c.Coordinator()})
+		rehearseBaseline(t, &c)
+		armed.Store(true)
+		err := requestsOf(&c, service.Delivery{})[i](t.Context())
+		if !armed.Load() && (err == nil || !strings.HasPrefix(err.Error(), "a was deleted")) {
+			t.Errorf("request %d gave %v", i, err)
+		}
 	}
 }

@@ -18,16 +18,22 @@ import (
 func New() *journal.Store { return Losing(func([]byte) bool { return false }) }
 
 // Losing returns an empty journal that some commands never reach.
-func Losing(loses func(command []byte) bool) *journal.Store {
+func Losing(loses func(command []byte) bool) *journal.Store { return open(loses, func() {}) }
+
+// BeforeBlobs returns an empty journal that calls do before it looks for a blob.
+func BeforeBlobs(do func()) *journal.Store { return open(func([]byte) bool { return false }, do) }
+
+func open(loses func([]byte) bool, beforeBlob func()) *journal.Store {
 	ledger := journal.NewLedger()
 	return journal.NewStore(ledger, &memoryLog{
-		ledger: ledger, loses: loses, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
+		ledger: ledger, loses: loses, beforeBlob: beforeBlob, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
 	})
 }
 
 type memoryLog struct {
-	ledger *journal.Ledger
-	loses  func(command []byte) bool
+	ledger     *journal.Ledger
+	loses      func(command []byte) bool
+	beforeBlob func()
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -94,6 +100,7 @@ func (m *memoryLog) Vouch(_ context.Context, hashes [][32]byte) (missing [][32]b
 func (*memoryLog) Arrival([32]byte) time.Time { return time.Time{} }
 
 func (m *memoryLog) Blob(hash [32]byte) ([]byte, error) {
+	m.beforeBlob()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if blob, ok := m.blobs[hash]; ok {

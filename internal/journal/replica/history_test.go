@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -62,6 +64,29 @@ func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
 	}
 	s.run("ABCD")
 	s.heal("step")
+}
+
+// A program from before 2c2f673d neither listens nor heeds a call, so it is as if none came. Nothing that a later
+// release does can reach it.
+func TestImagesOfFoundersThatHearNoCallBeginNoSecondHistory(t *testing.T) {
+	s := newScript(t, "ABC")
+	images := map[string]*disk.Memory{}
+	for name, a := range s.actors {
+		images[name] = a.disk.Clone()
+	}
+	s.admit("A", "D", "ABCD")
+	s.run("ABCD")
+	s.save("A", "step", "ABCD")
+	for _, name := range s.members {
+		s.boot(name, images[name])
+	}
+	s.run("ABC")
+	forked := errors.New("the images have saved a command, without the step")
+	var wrong error
+	if s.propose("A", "fork", "ABC").ok && !slices.Contains(s.actors["A"].machine.read(), "step") {
+		wrong = forked
+	}
+	known.Issue(t, wrong, forked)
 }
 
 func TestRemovedFoundersAreStillCalled(t *testing.T) {
