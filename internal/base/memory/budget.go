@@ -23,7 +23,7 @@ import (
 func Budget() int64 {
 	budget := debug.SetMemoryLimit(-1)
 	if budget == math.MaxInt64 {
-		budget = available() / 4 * 3
+		budget = Available() / 4 * 3
 		debug.SetMemoryLimit(budget)
 	}
 	memo.Shared.Resize(min(budget/4, memo.MostShared))
@@ -49,8 +49,8 @@ func Settle(bytes int64, drop func()) {
 // Process returns the guard that all the nodes of this process share.
 var Process = sync.OnceValue(func() *Guard { return NewGuard(Budget()) })
 
-// available is the least of the limits that the system tells of. Only Linux tells of the first two.
-func available() int64 {
+// Available is the least of the limits that the system tells of. Only Linux tells of the first two.
+func Available() int64 {
 	least := containerLimit("/sys/fs/cgroup", readText("/proc/self/cgroup"))
 	var kilobytes int64
 	if _, err := fmt.Sscanf(readText("/proc/meminfo"), "MemTotal: %d kB", &kilobytes); err == nil {

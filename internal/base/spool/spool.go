@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
@@ -14,10 +15,11 @@ import (
 // A Spool keeps what is written to it in memory up to a limit, and from then on in a temporary file without a name.
 // So it needs no disk while it is small, and leaves nothing behind if its process is killed.
 type Spool struct {
-	limit, size int64
-	held        []byte
-	file        *os.File
-	err         error
+	limit, size  int64
+	held         []byte
+	file         *os.File
+	fileIsMemory bool
+	err          error
 }
 
 // New returns an empty spool that keeps so many bytes in memory.
@@ -28,6 +30,9 @@ func InBudget() *Spool { return New(memory.Budget() / 16) }
 
 // usualBytes is the most that a spool keeps in memory if it can have a file.
 const usualBytes = 16 << 20
+
+// mostInMemory bounds a file that is memory after all, to half of what the budget leaves over.
+var mostInMemory = sync.OnceValue(func() int64 { return memory.Available() / 8 })
 
 // Write appends. After an error, it takes nothing more.
 func (s *Spool) Write(data []byte) (int, error) {
@@ -51,7 +56,8 @@ func (s *Spool) Write(data []byte) (int, error) {
 
 // open moves what is held into a file.
 func (s *Spool) open() error {
-	file, err := os.CreateTemp("", "rollcall-spool-")
+	folder := Folder()
+	file, err := os.CreateTemp(folder, "rollcall-spool-")
 	if err != nil {
 		return err
 	}
@@ -62,7 +68,7 @@ func (s *Spool) open() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.file, s.held = file, nil
+	s.file, s.held, s.fileIsMemory = file, nil, inMemory(folder)
 	return nil
 }
 
@@ -71,6 +77,9 @@ func (s *Spool) spill(data []byte) error {
 		if err := s.open(); err != nil {
 			return err
 		}
+	}
+	if s.fileIsMemory && s.size+int64(len(data)) > mostInMemory() {
+		return errors.New("its folder is in memory")
 	}
 	_, err := s.file.Write(data)
 	return err
