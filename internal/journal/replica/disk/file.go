@@ -120,14 +120,14 @@ func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
 		PageSize:       pageSize,
 		Logger:         newTripwire(),
 	}
-	if !readOnly {
+	if !readOnly && !hasFewAddresses() {
 		options.InitialMmapSize = mapHeadroom
 		if info, err := os.Stat(path); err == nil {
 			options.InitialMmapSize += 2 * int(info.Size())
 		}
 	}
 	db, err := bbolt.Open(path, 0o600, options)
-	if errors.Is(err, unix.ENOMEM) { // The process has a limit on its addresses.
+	if errors.Is(err, unix.ENOMEM) {
 		options.InitialMmapSize = 0
 		db, err = bbolt.Open(path, 0o600, options)
 	}
@@ -145,6 +145,12 @@ func openBolt(path string, readOnly bool) (*bbolt.DB, error) {
 	default:
 		return nil, err
 	}
+}
+
+// hasFewAddresses reports whether the process has a limit on them. The memory budget then counts on all that are left.
+func hasFewAddresses() bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(unix.RLIMIT_AS, &limit) == nil && limit.Cur != unix.RLIM_INFINITY
 }
 
 // Close releases the file.
