@@ -54,6 +54,22 @@ func Claim(draft, path string) error {
 	return os.Rename(draft, path)
 }
 
+// Keep gives a file's content a second name, or fails with fs.ErrExist. Without hard links, that takes a copy.
+func Keep(path, name string) error {
+	if err := link(path, name); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return Create(name, func(draft *os.File) error {
+		_, err := draft.ReadFrom(file)
+		return err
+	})
+}
+
 // Target returns the file that a path leads to, or the path if there is none. A rename to a symbolic link would
 // replace the link, and leave that file behind.
 func Target(path string) string {

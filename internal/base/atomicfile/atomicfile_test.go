@@ -52,3 +52,16 @@ func TestCreateNeedsNoHardLinks(t *testing.T) {
 		t.Errorf("a second file of that name gives %v", err)
 	}
 }
+
+func TestKeepNeedsNoHardLinks(t *testing.T) {
+	link = func(string, string) error { return fs.ErrPermission }
+	t.Cleanup(func() { link = os.Link })
+	path := filepath.Join(t.TempDir(), "file")
+	must.Have(0, Write(path, []byte("one")))
+	must.Have(0, Keep(path, path+".old"))
+	must.Have(0, Write(path, []byte("two")))
+	err := Keep(path, path+".old")
+	if !errors.Is(err, fs.ErrExist) || string(must.Have(os.ReadFile(path+".old"))) != "one" {
+		t.Errorf("keeping a second file under that name gives %v", err)
+	}
+}

@@ -224,9 +224,13 @@ func (f *Folder) install(best survivor, dirs []string, layout config.Layout) err
 		if file, err := os.Stat(path); err == nil && os.SameFile(file, chosen) {
 			continue
 		}
-		_, unlinked := os.Readlink(path)
 		owner, err := replica.Inspect(draft)
-		if _, stays := layout.Find(owner.Name); unlinked == nil && err == nil && stays {
+		if err != nil { // Only a local cluster does without a damaged file, and it names each folder for its replica.
+			owner.Name = filepath.Base(dir)
+		}
+		_, unlinked := os.Readlink(path)
+		_, missing := os.Stat(path)
+		if _, stays := layout.Find(owner.Name); unlinked == nil && missing == nil && stays {
 			id := layout.ReplicaIdentity(f.Cluster(), owner.Name)
 			if err := cmp.Or(os.RemoveAll(draft), replica.Create(draft, id)); err != nil {
 				return err
@@ -246,7 +250,7 @@ func (f *Folder) install(best survivor, dirs []string, layout config.Layout) err
 // A repeat finds one of the two there.
 func replaceJournal(dir, suffix string) error {
 	path := journalIn(dir)
-	if err := os.Link(path, path+suffix); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := atomicfile.Keep(path, path+suffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	err := os.Rename(filepath.Join(draftFor(dir), replica.FileName), path)

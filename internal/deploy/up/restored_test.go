@@ -18,13 +18,14 @@ func TestARecoveredJournalStaysOnItsVolume(t *testing.T) {
 	start(t, "backup", backup, "--data", first).expect(t, 0)
 	start(t, "restore", backup, "--data", dir, "--replicas=5").expect(t, 0)
 	targets := map[string]string{}
-	for _, survivor := range []string{"replica-1", "replica-4"} { // Only one of them is chosen.
+	for _, survivor := range []string{"replica-1", "replica-4", "replica-5"} { // Only one of them is chosen.
 		link := filepath.Join(dir, "nodes", survivor, "journal.db")
 		targets[link] = filepath.Join(t.TempDir(), "volume.db")
 		must.Have(0, os.Rename(link, targets[link]))
 		must.Have(0, os.Symlink(targets[link], link))
 	}
-	for _, lost := range []string{"replica-2", "replica-3", "replica-5"} {
+	must.Have(0, os.WriteFile(filepath.Join(dir, "nodes", "replica-5", "journal.db"), []byte("damaged"), 0o600))
+	for _, lost := range []string{"replica-2", "replica-3"} {
 		must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes", lost)))
 	}
 	start(t, "cluster", "recover", dir).expect(t, 0)
