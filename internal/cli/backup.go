@@ -69,18 +69,31 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 	if err != nil {
 		return cmp.Or(backup.Err(), err)
 	}
+	return a.writeBackup(path, backup, incomplete)
+}
+
+// writeBackup keeps even a later release's backup, since clients are upgraded last. Only its checksum can be checked.
+func (a *app) writeBackup(path string, backup *spool.Spool, incomplete bool) error {
 	found, err := a.readBackup(backup.Reader(), incomplete)
-	if err != nil {
+	next := successor{backup: &found}
+	if fault.CodeOf(err) == journal.NewerLog {
+		next.backup = nil
+	} else if err != nil {
 		return err
 	}
 	guard := a.output
-	guard.Spare = successor{backup: &found}.spare
+	guard.Spare = next.spare
 	err = guard.File(path, 0o600, func(w io.Writer) error {
 		_, err := io.Copy(w, backup.Reader())
 		return err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case next.backup == nil:
+		return a.print(map[string]any{"ok": false, "file": path}, func(s *screen) {
+			s.line(strong("Unchecked: "), path, " is saved, but only the cluster's newer release can verify it.")
+		})
 	}
 	return a.printBackup(path, found)
 }
@@ -102,7 +115,7 @@ func (a *app) withAnyJournal(cmd *cobra.Command, use func(context.Context, servi
 
 // withSalvaged calls use with a copy of the journal in a data folder that cannot be run as it is.
 func (a *app) withSalvaged(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
-	scratch, err := os.MkdirTemp("", "rollcall-backup-")
+	scratch, err := os.MkdirTemp(spool.Folder(), "rollcall-backup-")
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -9,7 +10,12 @@ import (
 	"syscall"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/spool"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 func TestAReadOnlyFolderCanBeBackedUp(t *testing.T) {
@@ -47,4 +53,36 @@ func TestAReadOnlyFolderCanBeBackedUp(t *testing.T) {
 	expect(0, "backup", "journal.backup")
 	expect(0, "restore", "journal.backup", "--data", "restored", "--replicas", "1")
 	expect(0, "report", "r", "--data", "restored")
+}
+
+// A laterLedger takes any command, and says in its checkpoints that it has the next log format.
+type laterLedger struct{ records *disk.Section }
+
+func (*laterLedger) Apply([]byte) any { return nil }
+
+func (l *laterLedger) Checkpoint() { l.records.Put("format", fmt.Append(nil, journal.CommandFormat+1)) }
+
+func (l *laterLedger) Restore(records *disk.Section) error {
+	l.records = records
+	return nil
+}
+
+func TestALaterReleasesBackupIsKeptButReplacesNone(t *testing.T) {
+	id := replica.Identity{Cluster: "later", Name: "a", Members: []string{"a"}}
+	node := must.Have(replica.Start(replica.Config{Identity: id, Dir: t.TempDir(), Machine: new(laterLedger), Brief: true}))
+	defer node.Close()
+	for _, commands := range []int{1, 100} { // In the log, and then in a checkpoint.
+		for range commands {
+			must.Have(node.Propose(t.Context(), fmt.Appendf(nil, `{"format":%d}`, journal.CommandFormat+1)))
+		}
+		backup, a, path := spool.InBudget(), quietApp(), filepath.Join(t.TempDir(), "backup")
+		must.Have(0, node.Backup(t.Context(), backup))
+		a.output.Force = true
+		if err := a.writeBackup(path, backup, false); err != nil || must.Have(os.Stat(path)).Size() != backup.Size() {
+			t.Fatalf("after %d commands, it gives %v", commands, err)
+		}
+		if err := a.writeBackup(path, backup, false); fault.KindOf(err) != fault.Refused {
+			t.Errorf("in the place of a backup, it gives %v", err)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -119,7 +120,7 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		format, err := strconv.Atoi(string(value))
 		l.format = format
 		if format > CommandFormat {
-			return newerFormat("the journal", format, CommandFormat)
+			return newerLog("the journal", format)
 		}
 		return err
 	case key == versionKey:
@@ -154,6 +155,13 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		l.receipts[name] = receipt{Run: string(value)}
 	}
 	return nil
+}
+
+// NewerLog is the code of the error for a command or a checkpoint that a later release has written.
+const NewerLog fault.Code = "newer-log"
+
+func newerLog(what string, format int) error {
+	return fault.From(newerFormat(what, format, CommandFormat)).WithCode(NewerLog)
 }
 
 // summarise reads each run once.

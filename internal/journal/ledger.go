@@ -81,7 +81,7 @@ func (l *Ledger) Apply(encoded []byte) any {
 	var command Command
 	err := json.Unmarshal(encoded, &command)
 	if command.Format > CommandFormat {
-		panic(newerFormat("the journal's log", command.Format, CommandFormat))
+		panic(newerLog("the journal's log", command.Format))
 	}
 	err = cmp.Or(err, command.checkLimits())
 	if err != nil {

@@ -79,7 +79,8 @@ func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]
 	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fault.BadInputf("the backup cannot be replayed: %v", cause)
+			reason, _ := cause.(error)
+			err = fault.BadInputf("the backup cannot be replayed: %v", cause).WithCode(fault.CodeOf(reason))
 		}
 	}()
 	id := Identity{Cluster: "offline reader", Name: "reader", Members: []string{"reader"}}
