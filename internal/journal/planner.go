@@ -116,10 +116,10 @@ const formatOwnBranches = 8
 // servesOwnRun reports whether a run goes with a rehearsal of the sender's, as the branch of a dry run does.
 func (l *Ledger) servesOwnRun(c Command, s *Summary) bool {
 	parent := l.runs[s.Parent]
-	if c.Format < formatOwnBranches || !s.GoesWithParent() || parent == nil || parent.actual || parent.created >= s.created {
+	if c.Format < formatOwnBranches || !s.GoesWithParent() || parent == nil || parent.created >= s.created {
 		return false
 	}
-	return parent.createdBy == c.Actor || l.servesOwnRun(c, parent)
+	return !parent.actual && (parent.createdBy == c.Actor || l.servesOwnRun(c, parent))
 }
 
 // began reports whether an actor has created some run for a sweep.

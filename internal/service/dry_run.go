@@ -48,6 +48,6 @@ func (l *Local) checkNoUpgrade(ctx context.Context) error {
 	if err != nil || ledger.Format() >= journal.CommandFormat {
 		return err
 	}
-	return fault.Refusedf("the dry run has to rehearse a branch, which would shut the earlier release out of this journal").
+	return fault.Refusedf("the dry run needs a branch, which would shut the earlier release out of this journal").
 		WithCode(WouldUpgrade).WithFix("restore a backup into another folder, and ask there")
 }

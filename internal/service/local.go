@@ -57,7 +57,8 @@ type Local struct {
 // NewLocal returns the service of a replica.
 func NewLocal(config Config) *Local {
 	return &Local{
-		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey, embedded: config.Embedded,
+		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
+		embedded:   config.Embedded,
 		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps, lendHoldings: config.LendHoldings,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),

@@ -1,20 +1,18 @@
 package spool
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"halvard.example/rollcall/internal/base/must"
 )
 
 func TestAFolderInMemoryIsNoDisk(t *testing.T) {
-	disk, usual, most := must.Have(os.MkdirTemp(".", "disk")), onDisk, mostInMemory
-	t.Cleanup(func() {
-		onDisk, mostInMemory = usual, most
-		must.Have(0, os.Remove(disk))
-	})
-	if !inMemory("/dev/shm") || inMemory(disk) {
+	disk, most := onDisk, mostInMemory
+	t.Cleanup(func() { onDisk, mostInMemory = disk, most })
+	if !inMemory("/dev/shm") || inMemory(disk) || unix.Access(disk, unix.W_OK) != nil {
 		t.Skip("it needs a tmpfs and a disk")
 	}
 	t.Setenv("TMPDIR", "/dev/shm")

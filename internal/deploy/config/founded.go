@@ -45,7 +45,7 @@ func (m *Member) noteFoundedIn(dir string) error {
 
 // KeepMemory reads the member's [pki.Memory] from the marks in its own folder and any others, and keeps it there.
 func (m *Member) KeepMemory(others ...string) {
-	dirs := append(others, m.Home)
+	dirs := append([]string{m.Home}, others...)
 	if slices.ContainsFunc(dirs, m.foundedIn) {
 		m.Identity.Memory.Learn("")
 	}

@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-// apart reports whether the node runs apart from the authority's folder, which would know whether the journal has begun.
+// apart reports whether the node runs apart from the authority's folder, which knows whether the journal has begun.
 func (c Config) apart() bool { return !c.Embedded && !c.Local }
 
 // remember has the node keep what it hears of the journal. A replica's data folder is the journal.

@@ -26,7 +26,8 @@ func BeforeBlobs(do func()) *journal.Store { return open(func([]byte) bool { ret
 func open(loses func([]byte) bool, beforeBlob func()) *journal.Store {
 	ledger := journal.NewLedger()
 	return journal.NewStore(ledger, &memoryLog{
-		ledger: ledger, loses: loses, beforeBlob: beforeBlob, changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
+		ledger: ledger, loses: loses, beforeBlob: beforeBlob,
+		changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
 	})
 }
 
