@@ -23,3 +23,5 @@
 | 56 | Passes, at 61 MiB | Passes, at 66 | **Caught** | |
 
 So the first budget that we tried proved nothing, and the test has 64. Both catches came in its calm rehearsal already. The first bug alone is not caught here, since the fix for the second absorbs it. `TestManyRangesOfOneRunWaitForEachOther` is for that one.
+
+**No planted bug is caught by the freezes alone yet.** With any number of ranges at once, the peak was 68 MiB after twelve freezes, against 67 for the sound program. With that bug and no range taken alone after a shortage, it was 68 of 64 MiB and 86 of 88. The guard stops the surplus ranges in time, so neither is a fault any more. The next thing to plant is a troupe that a lost leader's worker never dismisses, in `played`.
