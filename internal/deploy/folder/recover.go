@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -88,11 +89,21 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 	if err != nil || r.DryRun {
 		return result, err
 	}
+	mark := f.Path(recoveringMark(s.Era))
+	if err := atomicfile.Write(mark, nil); err != nil {
+		return result, err
+	}
 	if err := f.install(best, dirs, s.Layout); err != nil {
 		return result, err
 	}
-	return result, f.reissueReplicas(s, journal.KeysOf(ledger.Revocations()))
+	if err := f.reissueReplicas(s, journal.KeysOf(ledger.Revocations())); err != nil {
+		return result, err
+	}
+	return result, os.Remove(mark)
 }
+
+// recoveringMark is in the folder while a survivor may be in an era that the folder's record has yet to reach.
+func recoveringMark(era int) string { return fmt.Sprint(".recovering-era-", era) }
 
 // heir returns the survivor whose draft has the longest log. Its layout adds the changes of members in that log of
 // which the folder has not heard. If those remove the log's owner, another survivor takes the log, or else it stays.
@@ -128,6 +139,9 @@ func (f *Folder) survivors(s state, dirs []string) (sound []survivor, _ error) {
 			return nil, err
 		case found.Cluster != f.Cluster() || found.Era < s.Era || !listed:
 			return nil, fault.BadInputf("%s is not the folder of a replica that this cluster has now", dir)
+		case found.Era > s.Era && !f.has(recoveringMark(found.Era)):
+			return nil, fault.Refusedf("this folder has missed a recovery, so it cannot shut out the lost replicas' keys").
+				WithFix("use the folder that made that recovery; if it is lost, restore a backup into a new cluster")
 		case !found.Empty():
 			sound = append(sound, found)
 		}
@@ -182,6 +196,11 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	if _, err := f.IssuedTo(); err != nil {
 		return nil, err
 	}
+	if !r.DryRun && !f.has(recoveringMark(layout.Era)) {
+		if err := f.NoteMissed(journal.KeysOf(ledger.Revocations())); err != nil {
+			return nil, err
+		}
+	}
 	for _, node := range layout.Replicas {
 		keys, _ := f.keysOf(node.Name) // One that has only run inside commands has none.
 		shutOut := &journal.ShutOut{Member: node.Name, Role: string(pki.Replica), Keys: keys}
@@ -198,8 +217,9 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
 	for _, c := range append(commands, journal.Command{ShutOut: missed}) {
 		c.Actor, c.Note = r.Actor, r.Note
-		c.At = time.Now().Truncate(time.Millisecond)
-		data, err := c.Encode()
+		c.At = time.Now().UTC().Truncate(time.Millisecond)
+		c.Format = max(ledger.Format(), journal.CommandFormat-1) // The replicas may be in the middle of an upgrade.
+		data, err := json.Marshal(c)
 		if err != nil {
 			return nil, err
 		}
