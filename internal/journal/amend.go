@@ -74,7 +74,9 @@ func (b *runRecord) amend(c Command, approvers []string) {
 		open.Dates = b.datesBefore(request.Outline)
 	}
 	b.leaveDates(c, request.Outline)
-	if b.Actual && request.Users > b.Users {
+	if c.Format >= formatOneMargin && request.Stakes != nil {
+		b.reviseUnsettled(func(u *unsettled) { u.UsersBefore = nil }) // The stakes have taken them over.
+	} else if c.Format < formatOneMargin && b.Actual && request.Users > b.Users {
 		open.UsersBefore = new(b.Users)
 	}
 	b.changeInputs(c, request.Outline, entry)

@@ -3,10 +3,12 @@ package journal
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
 )
 
@@ -273,4 +275,45 @@ type Resetting struct {
 	// List names a blob with the largest of those resolvers, and Users ranks the update among others.
 	List  string `json:"list"`
 	Users int64  `json:"users"`
+}
+
+// Up to format 7, added users and lost ones were each judged alone.
+
+// padded lists the phases of a run, from one on, whose go needs the users that the amendment added.
+func (u unsettled) padded(r Run, from int) (phases []priorDecision) {
+	needsThem := func(s *Sealed) bool { return s.FewestUsers > *u.UsersBefore }
+	for i := from; u.UsersBefore != nil && i < len(r.Phases); i++ {
+		if r.DecisionOf(i) == report.Go && slices.ContainsFunc(r.ReportsFor(i), needsThem) {
+			phases = append(phases, priorDecision{Step: r.Phases[i].Step, Was: report.Go})
+		}
+	}
+	return phases
+}
+
+// LostUsers is a go whose failing and unknown resolvers have lost more Users than its margin.
+type LostUsers struct {
+	Step  string `json:"step"`
+	Users int64  `json:"users"`
+	// Largest is the id of the one that has lost the most.
+	Largest string `json:"largest"`
+}
+
+// obstacle is empty for nil.
+func (l *LostUsers) obstacle() string {
+	if l == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s may be a go only because amendments took %s from resolvers that fail or are unknown "+
+		"(the most from %s)", l.Step, display.Plural(l.Users, "user"), l.Largest)
+}
+
+// recallAdded gives some stakes the users that such amendments have added.
+func (b *runRecord) recallAdded(stakes *Stakes) {
+	for _, u := range b.Unsettled {
+		for _, seed := range b.AllSeeds() {
+			if u.UsersBefore != nil {
+				stakes.Add(seed, max(b.Users-*u.UsersBefore-stakes.Added[seed], 0))
+			}
+		}
+	}
 }

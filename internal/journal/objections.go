@@ -14,11 +14,13 @@ import (
 // service looks for them, and each step and approval brings them along. They follow from what the seal covers.
 type Found struct {
 	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
-	Foreseen  *Evidence  `json:"foreseen,omitempty"`
+	Foreseen *Evidence `json:"foreseen,omitempty"`
+	Thin     *Thin     `json:"thin,omitempty"`
+	// LostUsers is set up to format 7.
 	LostUsers *LostUsers `json:"lost_users,omitempty"`
 	// Helped lists, in format 6, the steps that would be no go without an amendment which came before the bad news.
 	Helped []string `json:"helped,omitempty"`
-	// Loosened lists the steps whose go may rest on looser limits, or an earlier end, than the run has had.
+	// Loosened lists the steps whose go may rest on an earlier plan's terms, up to format 7.
 	Loosened []string `json:"loosened,omitempty"`
 	Review
 	// Unchecked says why they could not all be looked for.
@@ -107,11 +109,18 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 		if onDate := c.Step.FoundOnDate.Review; len(onDate.Days) > 0 {
 			all.add(b.lagOnDate(c, onDate))
 		}
+		if onDate := b.departures(c.Step.FoundOnDate.Review); c.Format >= formatOneMargin && len(onDate) > len(departures) {
+			all.add(objection{text: onDate.String(), dated: true})
+		}
 	}
 	return all
 }
 
 func (all *objections) addFound(found Found, dated bool) {
+	if thin := found.Thin; thin != nil {
+		text := thin.Step + " may be a go only because amendments " + strings.Join(thin.Eased, ", and ")
+		all.add(objection{text, "thin", dated})
+	}
 	if lost := found.LostUsers; lost != nil {
 		all.add(objection{lost.obstacle(), "users lost by " + lost.Largest, dated})
 	}
@@ -180,6 +189,9 @@ func (l *Ledger) Object(to *report.Report, run Run, found Found, now time.Time) 
 			o.text += " (if that keeps its planned date)"
 		}
 		to.Objections = append(to.Objections, o.text)
+	}
+	if found.Thin != nil {
+		to.Amendments = b.withEasings(found.Thin)
 	}
 	to.Signals, to.Watch = b.reviewedSignals(found.Review), b.reviewedWatch(found.Review)
 	return nil

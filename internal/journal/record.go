@@ -3,6 +3,7 @@ package journal
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -76,7 +77,7 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 		b.Turned, b.RivalTag = nil, false
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
 		b.Unassumed = false
-		b.setStakes(b.Stakes.AfterIrreversible(entry.Reason))
+		b.setStakes(b.Stakes.AfterIrreversible(strings.TrimSpace(entry.Reason) != ""))
 		b.forgetRetired()
 	}
 	b.beginGateLog()
@@ -150,8 +151,8 @@ func (r Run) LastIrreversible() (phase int) {
 }
 
 // with returns a copy of a map with one more item. Readers and snapshots may hold the old one.
-func with[V any](items map[string]V, key string, value V) map[string]V {
-	copied := map[string]V{}
+func with[K comparable, V any](items map[K]V, key K, value V) map[K]V {
+	copied := map[K]V{}
 	maps.Copy(copied, items)
 	copied[key] = value
 	return copied

@@ -21,6 +21,8 @@ type Review struct {
 	Lacking *Lacking `json:"lacking,omitempty"`
 	// Jumps holds the departures of each list of jumps that was saved with other ones.
 	Jumps map[string][]report.Departure `json:"jumps,omitempty"`
+	// Unweighed lists the entries whose look at the traffic keeps no jumps, and was held against another margin.
+	Unweighed []int `json:"unweighed,omitempty"`
 }
 
 // Lacking sums up those of a run's Lacks that still count, with those in its kept logs.
@@ -83,7 +85,7 @@ func (b *runRecord) reviewedSignals(review Review) *report.Signals {
 }
 
 func (b *runRecord) reviewedWatch(review Review) report.Watch {
-	if len(review.Jumps) == 0 {
+	if len(review.Jumps)+len(review.Unweighed) == 0 {
 		return b.Watch
 	}
 	return standingLooks(b.reviewedLooks(review))
@@ -95,15 +97,10 @@ func (b *runRecord) reviewedLooks(review Review) []savedLook {
 		if departures, differ := review.Jumps[look.Jumped]; differ {
 			looks[i].Departures = departures
 		}
-	}
-	return looks
-}
-
-// JumpsToReview returns the looks with kept jumps that were weighed by other inputs than some, or else all of them.
-func (h History) JumpsToReview(now Inputs, all bool) (looks []report.Look) {
-	for _, entry := range h.Entries {
-		if i := entry.Watch.Of(""); i >= 0 && entry.Watch[i].Jumped != "" && (all || entry.Inputs != now) {
-			looks = append(looks, entry.Watch[i])
+		if look.Site == "" && slices.Contains(review.Unweighed, look.entry.Seq) {
+			looks[i].Departures = []report.Departure{{
+				Kind: "jump", Message: "the finding was posted without its jumps, so they cannot be weighed again",
+			}}
 		}
 	}
 	return looks

@@ -75,19 +75,43 @@ func (b *runRecord) objectToAmendments() objection {
 
 // listNotRoutine has every later report show those amendments, also the ones of an earlier release.
 func (b *runRecord) listNotRoutine() {
+	b.Amendments = listing(b.Amendments, b.notRoutine(), func(a *report.Amendment) { a.NotRoutine = true })
+}
+
+// withEasings returns the amendments that reports show, and those that a thin go may rest on.
+// The ones that drop users, loosen limits or cut the plan short are shown anyway.
+func (b *runRecord) withEasings(thin *Thin) []report.Amendment {
+	shown := b.Amendments
+	list := func(applies bool, phrase, words string) {
+		eases := func(change string) bool { return applies && strings.HasPrefix(change, phrase) }
+		isOther := func(e Entry) bool { return !slices.ContainsFunc(e.Changes, eases) }
+		shown = listing(shown, slices.DeleteFunc(slices.Clone(b.Entries[b.TermsSince:]), isOther),
+			func(a *report.Amendment) { a.Changes = append(slices.Clip(a.Changes), fmt.Sprintf(words, thin.Step)) })
+	}
+	if thin != nil {
+		list(thin.Added, "raised the users from ", "added users without whom %s may not be a go")
+		list(thin.Prolonged, "moved the end from ", "put off an end by which %s may not be a go")
+	}
+	return shown
+}
+
+// listing returns some shown amendments with those of some entries, which it marks. Readers and branches share the
+// list, so it changes a copy.
+func listing(shown []report.Amendment, entries []Entry, mark func(*report.Amendment)) []report.Amendment {
 	listed := map[string]int{}
-	b.Amendments = slices.Clone(b.Amendments) // Readers and branches share the list.
-	for i, a := range b.Amendments {
+	shown = slices.Clone(shown)
+	for i, a := range shown {
 		listed[a.Entry] = i
 	}
-	for _, e := range b.notRoutine() {
+	for _, e := range entries {
 		i, isListed := listed[e.Hash]
 		if !isListed {
-			i, b.Amendments = len(b.Amendments), append(b.Amendments, e.asShown())
+			i, shown = len(shown), append(shown, e.asShown())
 		}
-		b.Amendments[i].NotRoutine = true
+		mark(&shown[i])
 	}
-	slices.SortStableFunc(b.Amendments, func(x, y report.Amendment) int { return x.At.Compare(y.At) })
+	slices.SortStableFunc(shown, func(x, y report.Amendment) int { return x.At.Compare(y.At) })
+	return shown
 }
 
 func (e Entry) asShown() report.Amendment {

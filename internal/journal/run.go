@@ -83,7 +83,7 @@ type Run struct {
 	Signals *report.Signals `json:"signals,omitempty"`
 	// Lacks holds those of the findings without logs, of whose resolvers there is no later news.
 	Lacks []report.Lack `json:"lacks,omitempty"`
-	// TermsSince is the entry of the last step whose reason answered for loosened limits. Earlier plans count no more.
+	// TermsSince is the entry of the last step whose reason answered for eased terms. Earlier plans count no more.
 	TermsSince int `json:"terms_since,omitempty"`
 	// KeyTags gives the key for which each tag in their logs stands, unless the plan does.
 	KeyTags map[string]string `json:"key_tags,omitempty"`

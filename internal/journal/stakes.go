@@ -1,11 +1,8 @@
 package journal
 
 import (
-	"fmt"
+	"maps"
 	"slices"
-	"strings"
-
-	"halvard.example/rollcall/internal/base/display"
 )
 
 // Stakes is what a real rollover's amendments have left to be judged later. The ledger reads no population, so the
@@ -13,8 +10,10 @@ import (
 type Stakes struct {
 	// Installs looked past when they came, since the last irreversible step. A corrected date may make one a promise.
 	Installs []PastInstall `json:"installs,omitempty"`
-	// Falls is in order, since the last irreversible step that gave a reason.
-	Falls []Fall `json:"falls,omitempty"`
+	// Falls is in order. Added has, by seed, how many more users there are than at their fewest.
+	// Both count from the last step whose reason answered for a Thin margin.
+	Falls []Fall           `json:"falls,omitempty"`
+	Added map[uint64]int64 `json:"added,omitempty"`
 	// Resettings is only in commands of format 6, and names blobs that must stay with them.
 	Resettings []Resetting `json:"resettings,omitempty"`
 }
@@ -38,21 +37,19 @@ type Fall struct {
 	Explained bool `json:"explained,omitempty"`
 }
 
-// LostUsers is a go whose failing and unknown resolvers have lost more Users than its margin.
-type LostUsers struct {
-	Step  string `json:"step"`
-	Users int64  `json:"users"`
-	// Largest is the id of the one that has lost the most.
-	Largest string `json:"largest"`
+// Thin is a go that does not stand within the gate's margin. Eased words what amendments have done to help it.
+type Thin struct {
+	Step  string   `json:"step"`
+	Eased []string `json:"eased"`
+	// Added and Prolonged are set if that includes more users, or a later end.
+	Added     bool `json:"added,omitempty"`
+	Prolonged bool `json:"prolonged,omitempty"`
 }
 
-// obstacle is empty for nil.
-func (l *LostUsers) obstacle() string {
-	if l == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s may be a go only because amendments took %s from resolvers that fail or are unknown "+
-		"(the most from %s)", l.Step, display.Plural(l.Users, "user"), l.Largest)
+// Add takes the users that an amendment has gained on one seed, or lost if they are negative.
+func (s *Stakes) Add(seed uint64, users int64) {
+	s.Added = with(s.Added, seed, s.Added[seed]+users)
+	maps.DeleteFunc(s.Added, func(_ uint64, added int64) bool { return added <= 0 })
 }
 
 // Stakes returns a copy of a run's. It is nil unless the run's last amendment brought them.
@@ -61,19 +58,22 @@ func (l *Ledger) Stakes(name string) (*Stakes, error) {
 		if b.Stakes == nil {
 			return nil
 		}
-		return &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}
+		stakes := &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}
+		stakes.Added = b.Stakes.Added
+		b.recallAdded(stakes)
+		return stakes
 	})
 }
 
-// AfterIrreversible returns what is left to be judged after such a step, which may have given a reason.
-func (s *Stakes) AfterIrreversible(reason string) *Stakes {
+// AfterIrreversible returns what is left to be judged after such a step, whose reason may have answered for it all.
+func (s *Stakes) AfterIrreversible(answered bool) *Stakes {
 	switch {
 	case s == nil:
 		return nil
-	case strings.TrimSpace(reason) != "":
+	case answered:
 		return &Stakes{}
 	}
-	return &Stakes{Falls: s.Falls}
+	return &Stakes{Falls: s.Falls, Added: s.Added}
 }
 
 // FallsOn names the lists of the Falls on one seed.

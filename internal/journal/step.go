@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,8 +40,15 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 	if c.Format >= formatSetbacks && b.Actual {
 		b.rememberDecisions() // The step drops its phase's forecast.
 	}
+	stakes, irreversible := b.Stakes, b.next().Irreversible
+	thin := cmp.Or(request.Thin, request.FoundOnDate.Thin)
+	answered := thin != nil
+	b.Amendments = b.withEasings(thin)
 	b.saveStep(c.At, entry)
-	if len(request.Loosened)+len(request.FoundOnDate.Loosened) > 0 {
+	if c.Format >= formatOneMargin && irreversible {
+		b.setStakes(stakes.AfterIrreversible(answered))
+	}
+	if answered || len(request.Loosened)+len(request.FoundOnDate.Loosened) > 0 {
 		b.TermsSince = len(b.Entries)
 	}
 	l.changed(b, c)

@@ -12,9 +12,6 @@ import (
 // Even a routine amendment can make a go of a phase that was none. So when one is saved, the ledger notes the phases
 // that are not a go. Once the run's reports are complete, any of those that has become a go is a turn: it gets an
 // entry, every later report shows it, and the gate asks for a reason.
-//
-// The limits are shares, so users that are added to a real rollover also make room for bad news that comes later.
-// Such an amendment stays noted until some go would not stand without them, which is a turn too.
 
 // turns is what a run needs to tell a turn when its reports come.
 type turns struct {
@@ -41,11 +38,11 @@ func (t *turns) reviseUnsettled(change func(*unsettled)) {
 	}
 }
 
-// An unsettled amendment has changed phases that have not been a go since, or has added users.
+// An unsettled amendment has changed phases that have not been a go since.
 type unsettled struct {
 	report.Amendment
 	AtStake []priorDecision `json:"at_stake"`
-	// UsersBefore is how many users a real rollover had, if the amendment raised that.
+	// UsersBefore is how many users a real rollover had, if an amendment up to format 7 raised that.
 	UsersBefore *int64 `json:"users_before,omitempty"`
 	// Direct is set if only a phase's next report counts. Up to format 6 a phase stayed at stake until it was a go.
 	Direct bool `json:"direct,omitempty"`
@@ -55,17 +52,6 @@ type unsettled struct {
 }
 
 func (u unsettled) matters() bool { return len(u.AtStake)+len(u.Setbacks) > 0 || u.UsersBefore != nil }
-
-// padded lists the phases of a run, from one on, whose go needs the users that the amendment added.
-func (u unsettled) padded(r Run, from int) (phases []priorDecision) {
-	needsThem := func(s *Sealed) bool { return s.FewestUsers > *u.UsersBefore }
-	for i := from; u.UsersBefore != nil && i < len(r.Phases); i++ {
-		if r.DecisionOf(i) == report.Go && slices.ContainsFunc(r.ReportsFor(i), needsThem) {
-			phases = append(phases, priorDecision{Step: r.Phases[i].Step, Was: report.Go})
-		}
-	}
-	return phases
-}
 
 // A priorDecision is the one that a phase had before an amendment. It is empty if the report had not arrived.
 type priorDecision struct {

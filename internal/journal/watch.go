@@ -48,8 +48,11 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 }
 
 func hasJumps(look report.Look) bool {
-	return len(look.Departures) > 0 || look.Jumped != "" && look.Jumped != Hash([]byte("[]"))
+	return len(look.Departures) > 0 || look.Jumped != "" && look.Jumped != Hash([]byte(NoJumps))
 }
+
+// NoJumps is the empty list of them.
+const NoJumps = "[]"
 
 // departures returns the looks that stand against the record, apart from those that only show its next step.
 // Each has the time at which its departures were first seen, so that seeing them again changes no objection.

@@ -43,7 +43,15 @@ type Difference struct {
 	lastObserved *int64
 	// backdated is set if a row's date, which was only that of its files, gave way to that of an earlier look.
 	backdated bool
+	// renewed is set if some who are Altered have newer evidence, and backfilled if any differ by more than that and labels.
+	renewed, backfilled bool
 }
+
+// Renews reports whether any resolver has newer evidence of its keys or its settings.
+func (d Difference) Renews() bool { return d.Observed > 0 || d.renewed }
+
+// Backfills reports whether any differs by more than newer evidence, its users and its owner.
+func (d Difference) Backfills() bool { return d.backfilled }
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
 func (d Difference) OnlyObserved() bool {
@@ -55,6 +63,8 @@ const (
 	// observation holds the fields that a look may change. For the last three, facts.Stated tells whether one did.
 	observation value.FieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
 		1<<value.SeenBefore | 1<<value.Updates | 1<<value.Candidates | 1<<value.Assumed
+	// labelling holds those that a count or an owner may change.
+	labelling value.FieldSet = 1<<value.Users | 1<<value.Owner | 1<<value.Assumed
 	// installing holds those that can bring an install.
 	installing value.FieldSet = 1<<value.Installs | 1<<value.Candidates
 )
@@ -135,6 +145,7 @@ func (d *Difference) add(part Difference) {
 	}
 	d.TakenBack = d.TakenBack || part.TakenBack
 	d.backdated = d.backdated || part.backdated
+	d.renewed, d.backfilled = d.renewed || part.renewed, d.backfilled || part.backfilled
 	d.Stakes.add(part.Stakes)
 }
 
@@ -181,7 +192,9 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 		id := string(is.AppendID(nil, j))
 		d.Caches = d.Caches || was.roster.isCache(id) || is.roster.isCache(id)
 	}
-	if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
+	if differing&(1<<value.Users) != 0 && was.isCountedByVolume() && is.isCountedByVolume() {
+		d.recounted += is.Users(j) - was.Users(i)
+	} else if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
 		d.noteUsers(was.AppendID(make([]byte, 0, 64), i), was.Users(i), is.Users(j))
 	}
 	d.TakenBack = d.TakenBack || is.settingsAt(j) < was.settingsAt(i) && is.datedAt(j, room) < was.settingsAt(i)
@@ -195,6 +208,11 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 		return
 	}
 	d.TakenBack = d.TakenBack || looks.takenBack || is.observedAt(j, room) < was.observedAt(i, room)
+	if is.datedAt(j, room) > was.datedAt(i, room) && !looks.backfills && !looks.takenBack {
+		d.renewed = true
+	} else if differing&^labelling != 0 || was.stated(i) != is.stated(j) {
+		d.backfilled = true
+	}
 	d.noteAltered(cmp.Or(differing, 1<<value.SeenBefore), was, i, is, j, room)
 }
 

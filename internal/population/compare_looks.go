@@ -12,8 +12,8 @@ import (
 type rereading struct {
 	// newer is set if all that differs is looks later than any that it had.
 	newer bool
-	// takenBack is set if some look is gone.
-	takenBack bool
+	// takenBack is set if some look is gone, and backfills if one has come that is no later than the last.
+	takenBack, backfills bool
 }
 
 // reread compares the looks of the resolvers at which two readers stand: its j-th, and an earlier one's i-th.
@@ -35,7 +35,8 @@ func (r *cellReader) reread(j int, earlier *cellReader, i int) rereading {
 	}
 	takenBack := len(after.Retracted) > 0 && after.Retracted != before.Retracted || slices.ContainsFunc(was, isGone)
 	isAdded := func(o Observation) bool { return o.At <= last && !spans(was, o) }
-	return rereading{newer && !takenBack && before == after && !slices.ContainsFunc(is, isAdded), takenBack}
+	backfills := slices.ContainsFunc(is, isAdded)
+	return rereading{newer && !takenBack && before == after && !backfills, takenBack, backfills}
 }
 
 func (s *Shard) isDerived() bool { return s.table != nil && s.table.stated != nil }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -19,6 +20,9 @@ type Stakes struct {
 	Falls [][]byte
 
 	unpacked []byte
+	// stated is by how much the users have grown, apart from the counts that an importer assumed from captures.
+	// Of those, recounted is the growth among resolvers that had such a count before, and captured is the newcomers'.
+	stated, recounted, captured int64
 }
 
 // MayDifferBySeed reports whether another seed may draw other Stakes.
@@ -30,9 +34,29 @@ func (k *Stakes) add(part Stakes) {
 	k.LastInstall = max(k.LastInstall, part.LastInstall)
 	k.LastSeenInstall = max(k.LastSeenInstall, part.LastSeenInstall)
 	k.Falls = append(k.Falls, part.Falls...)
+	k.stated, k.recounted, k.captured = k.stated+part.stated, k.recounted+part.recounted, k.captured+part.captured
+}
+
+// Gained returns how many users the later population has added, which may be negative. Those assumed from captures
+// count only at their latest, so another such count adds none, and nor do newcomers who take over what others lose.
+func (k *Stakes) Gained() int64 { return k.stated + max(k.captured+min(k.recounted, 0), 0) }
+
+func (r *cellReader) isCountedByVolume() bool {
+	return facts.AssumedIn(&r.cells)&facts.AssumedVolume != 0
+}
+
+// noteNewcomer takes the i-th resolver of a reader.
+func (k *Stakes) noteNewcomer(r *cellReader, i int, room *Resolver) {
+	k.noteInstalls(r.Shard, i, installSet{}, room)
+	if r.seek(i); r.isCountedByVolume() {
+		k.captured += r.Users(i)
+	} else {
+		k.stated += r.Users(i)
+	}
 }
 
 func (k *Stakes) noteUsers(id []byte, had, has int64) {
+	k.stated += has - had
 	if has < had {
 		k.unpacked = append(binary.AppendUvarint(k.unpacked, uint64(len(id))), id...)
 		k.unpacked = binary.AppendUvarint(k.unpacked, uint64(had))

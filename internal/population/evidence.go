@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -168,12 +169,24 @@ func (s *Shard) settingsAt(i int) int64 {
 	return s.table.dated[i] - s.roster.start
 }
 
-// SpeaksForAll reports whether a resolver's observations from some second on are of all its addresses.
-// A prefix's are not if they are only signals, since any one address may have sent those.
+// SpeaksForAll reports whether a resolver's observations from some second on show what all its addresses trust.
+// A prefix's do not if they are only signals, since any one address may have sent those. Nor does a copy of a host's
+// files without its state, which outranks them.
 func (r *Roster) SpeaksForAll(id string, from int64) (bool, error) {
-	if prefix, _ := netip.ParsePrefix(id); !prefix.IsValid() {
+	f := finder{roster: r}
+	i, found, err := f.find(id)
+	if !found {
+		return false, err
+	}
+	reader := newCellReader(f.Shard)
+	reader.seek(i)
+	prefix, _ := netip.ParsePrefix(id)
+	lacksState := facts.AssumedIn(&reader.cells)&facts.AssumedLearned != 0
+	if !prefix.IsValid() && !lacksState {
 		return true, nil
 	}
 	record, err := (&excerpt{roster: r}).record(id)
-	return r.world.SeenUnsignalled(record, from), err
+	return r.world.SeenSince(record, from, func(s facts.Source) bool {
+		return prefix.IsValid() && s == facts.Signal || lacksState && s == facts.Configuration
+	}), err
 }

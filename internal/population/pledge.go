@@ -1,13 +1,18 @@
 package population
 
-import "halvard.example/rollcall/keyset"
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
 
 // A Pledge is how the promises for one resolver stand.
 type Pledge struct {
 	// Due is the first second in which one makes a difference that nobody has seen, or keyset.Never.
 	// It is keyset.Always for one without a date.
 	Due int64
-	// SeenAt is when the resolver was last observed, if that is after the date of some promise, or keyset.Never.
+	// SeenAt is when the resolver was last observed, if that is after the date of some promise or shows its keys.
+	// Otherwise it is keyset.Never.
 	SeenAt int64
 }
 
@@ -26,11 +31,15 @@ func (s *Shard) Pledge(i int, room *Resolver) (p Pledge, promised bool) {
 	}
 	var few [4]drawnPromise
 	promises, seenAt := s.drawPromises(few[:0], named, d.key), d.observedAt(room)
+	d.resolver(room)
+	var early bool
 	for k := range room.Behaviours {
-		seenAt = max(seenAt, room.Behaviours[k].LastSeen())
+		b := &room.Behaviours[k]
+		seenAt = max(seenAt, b.LastSeen())
+		early = early || slices.ContainsFunc(promises, func(p drawnPromise) bool { return p.keys&seenInPlace(b) != 0 })
 	}
 	p = Pledge{Due: s.keepPromises(&d, room, named), SeenAt: keyset.Never}
-	if len(promises) > 0 && seenAt > promises[0].from {
+	if early || len(promises) > 0 && seenAt > promises[0].from {
 		p.SeenAt = seenAt
 	}
 	return p, len(promises) > 0

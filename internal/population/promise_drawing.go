@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -155,7 +156,7 @@ func (p *drawnPromise) spread(b *Behaviour) (from int64) {
 func (p *drawnPromise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
-	if p.images {
+	if p.images && (b.Anchors != p.values.Anchors || seenInPlace(b) != b.Anchors) {
 		installs = append([]Install{{At: p.from, Anchors: p.values.Anchors}}, installs...)
 	}
 	for _, install := range installs {
@@ -173,11 +174,30 @@ func (p *drawnPromise) install(b *Behaviour) (first int64) {
 	return first
 }
 
+// seenInPlace returns the keys that a resolver was last seen to trust, and that no restart or install will take from it.
+// A promise of those has been kept, even if its date is yet to come.
+func seenInPlace(b *Behaviour) keyset.Keys {
+	if !b.Observed {
+		return 0
+	}
+	keys, _ := b.Stored()
+	keys = cmp.Or(keys, b.Anchors)
+	if b.Updates != Automatic || b.State != Kept {
+		keys &= b.Anchors
+	}
+	for _, install := range b.Installs {
+		if install.At > b.ObservedAt {
+			keys &= install.Anchors
+		}
+	}
+	return keys
+}
+
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
 // has no use for them.
 func (p *drawnPromise) change(b *Behaviour, d *drawing) (at int64) {
 	was := b.At(keyset.Never)
-	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.Outranked(p.from)
+	m, outranked := Mended{At: p.from, Keys: p.keys &^ seenInPlace(b), Then: *was}, b.Outranked(p.from)
 	m.Then.Mends = nil
 	for _, f := range p.fields {
 		// How soon an owner repairs a failure is the one thing that no observation shows.

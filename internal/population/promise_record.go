@@ -44,7 +44,7 @@ func (s *Shard) promised() bool {
 		if named == 0 {
 			continue
 		}
-		d.settingsOf(&drawn)
+		d.resolver(&drawn)
 		if s.keepPromises(&d, &drawn, named) != keyset.Never {
 			return true
 		}
@@ -106,6 +106,40 @@ func (r *Roster) CheckNewPromises(known *Manifest, present int64) error {
 		}
 	}
 	return nil
+}
+
+// NewlyPromising returns the owners in those of its promises that a known population lacks.
+func (m *Manifest) NewlyPromising(known *Manifest) (owners []string) {
+	for _, promise := range m.Promises {
+		for _, other := range known.Promises {
+			promise = promise.without(other)
+		}
+		owners = append(owners, promise.Owners...)
+	}
+	return owners
+}
+
+// Strangers returns those of some owners by whom no resolver goes.
+func (r *Roster) Strangers(ctx context.Context, owners []string) ([]string, error) {
+	found := map[string]*atomic.Bool{}
+	for _, owner := range owners {
+		found[norm.NFC.String(owner)] = new(atomic.Bool)
+	}
+	var count atomic.Int64
+	err := parallel.Each(ctx, r.Shards(), func(number int) error {
+		if int(count.Load()) == len(found) {
+			return nil
+		}
+		s, err := r.Listing(number)
+		for i := 0; err == nil && i < s.Len(); i++ {
+			if is := found[s.Contact(i)]; is != nil && !is.Swap(true) {
+				count.Add(1)
+			}
+		}
+		return err
+	})
+	isFound := func(owner string) bool { return found[norm.NFC.String(owner)].Load() }
+	return slices.DeleteFunc(slices.Clone(owners), isFound), err
 }
 
 // partOf reports whether another promise says the same, for these owners at least.

@@ -107,7 +107,7 @@ func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 		{"an observation of the same date", "", seen + "5d", "changed the anchors of 1 resolver"},
 		{"an older observation", "", seen + "4d", "changed the anchors, observed_at of 1 resolver"},
 		{"an observation that also says more", "", seen + "9d, repair_after: 1h", "repair_after of 1 resolver"},
-		{"later dates, and a newcomer", later, "count: 24|count: 25", "moved switch from 2027-05-31 to 2027-06-25"},
+		{"later dates, and a newcomer", later, "count: 24|count: 25", ""},
 		{"padding", "", "groups:|groups:\n  - {name: giant, count: 1, users: 900}",
 			"added 1 resolver; raised the users from 100 to 1,000"},
 		{"more users for the sound", "", "24, users: 4|24, users: 40", "changed the users of 24 resolvers"},

@@ -8,9 +8,11 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -42,6 +44,9 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	}
 	c.to = amend.Inputs
 	resolvers, err := difference(run.Seed)
+	if err == nil && resolvers.Promises {
+		err = l.checkOwners(ctx, run, c)
+	}
 	if err == nil && run.Actual && resolvers.Promises {
 		err = l.checkNewPromises(ctx, run, c)
 	}
@@ -55,8 +60,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 		return amend, err
 	}
 	amend.Routine = len(amend.NotRoutine) == 0
-	amend.Exempt = amend.Routine && amend.Model == run.Model && resolvers.OnlyObserved() &&
-		onlyDatesDiffer(before.plan, after.plan) && after.plan.End == before.plan.End
+	amend.Exempt = amend.Routine && amend.Model == run.Model && isExempt(run, before.plan, after.plan, resolvers)
 
 	var w wording
 	w.plans(before.plan, after.plan)
@@ -73,6 +77,22 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 		err = l.gate().MarkPromises(ctx, run, l.forGate(ctx, c), resolvers, &amend)
 	}
 	return amend, err
+}
+
+// checkOwners refuses a new promise of an owner who has no resolver on any seed.
+func (l *Local) checkOwners(ctx context.Context, run journal.Run, c change) error {
+	owners := c.after.manifest.NewlyPromising(c.before.manifest)
+	for _, seed := range run.AllSeeds() {
+		after, err := l.roster(ctx, c.after, seed)
+		if err == nil {
+			owners, err = after.Strangers(ctx, owners)
+		}
+		if err != nil || len(owners) == 0 {
+			return err
+		}
+	}
+	return fault.BadInputf("there is a promise of %s, and no resolver has that owner", input.Quote(owners[0])).
+		WithFix("spell it as `rollcall owners` does")
 }
 
 // checkNewPromises refuses a new one that could act before a real rollover's present: its latest date performed or
@@ -159,7 +179,7 @@ func (p *phrases) add(applies bool, format string, args ...any) {
 }
 
 func (w *wording) plans(before, after *plan.Plan) {
-	w.loosens.limits(before.Limits, after.Limits)
+	w.loosens = gate.Loosenings(before.Limits, after.Limits)
 	w.others.add(len(w.loosens) == 0 && !reflect.DeepEqual(before.Limits, after.Limits), "set other limits")
 	stolen := func(p *plan.Plan) []string { return p.States()[len(p.Steps)].Stolen }
 	for _, key := range stolen(before) {
@@ -202,28 +222,4 @@ func (w *wording) resolvers(run journal.Run, d population.Difference, users int6
 	w.others.add(d.Observed > 0, "brought newer observations of %s", display.Plural(d.Observed, "resolver"))
 	w.others.add(d.Profiles, "changed the profiles")
 	w.others.add(d.Promises, "changed what owners have promised")
-}
-
-func (p *phrases) limits(before, after *plan.Limits) {
-	if before == nil {
-		return
-	}
-	share, duration := input.FormatShare, input.FormatDuration
-	if after == nil {
-		p.add(true, "removed the limits, which allowed %s of users to fail", share(before.UsersFailingPPB))
-		return
-	}
-	p.add(after.UsersFailingPPB > before.UsersFailingPPB, "raised the limit users_failing from %s to %s",
-		share(before.UsersFailingPPB), share(after.UsersFailingPPB))
-	p.add(after.Peak() > before.Peak(), "raised the limit peak from %s to %s",
-		share(before.Peak()), share(after.Peak()))
-	given := before.UsersExposedPPB != nil || after.UsersExposedPPB != nil
-	p.add(given && after.UsersExposed() > before.UsersExposed(), "raised the limit users_exposed from %s to %s",
-		share(before.UsersExposed()), share(after.UsersExposed()))
-	p.add(after.After > before.After, "raised the limit after from %s to %s",
-		duration(before.After), duration(after.After))
-	p.add(after.For > before.For, "raised the limit for from %s to %s", duration(before.For), duration(after.For))
-	already := func(cause string) bool { return slices.Contains(before.Except, cause) }
-	excepted := slices.DeleteFunc(slices.Clone(after.Except), already)
-	p.add(len(excepted) > 0, "changed the limits not to count %s", strings.Join(excepted, ", "))
 }

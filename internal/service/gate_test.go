@@ -92,7 +92,7 @@ func TestAddedUsersAreMarkedOnceTheyCoverADoubtInAGrace(t *testing.T) {
 	padded, c := before+"- {name: giant, count: 1, users: 900}\n", realRollover(t, before, 2)
 	amendResolvers(t, c, text(padded))
 	amendResolvers(t, c, edited(padded, doubt))
-	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "an amendment turned switch")
+	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "switch may be a go only because amendments added 900 users")
 }
 
 // Seed 2 draws two automatic resolvers, and seed 3 does not.

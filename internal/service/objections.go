@@ -73,18 +73,10 @@ func orUnchecked(found journal.Found, err error) (journal.Found, error) {
 
 // foundIn looks for those that depend on the reports of judged: the run itself, or its forecast for another date.
 func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found journal.Found, err error) {
-	found.Loosened, err = l.gate().Loosened(ctx, run, judged)
-	var stakes *journal.Stakes
+	of, err := l.weighed(ctx, run, judged)
+	found.Thin = of.Margin.Thin
 	if err == nil {
-		stakes, _, err = l.gate().StakesOf(ctx, run)
-	}
-	if err == nil && len(stakes.Falls) > 0 {
-		found.LostUsers, err = inTurn(ctx, l.turns, true, func(ctx context.Context) (*journal.LostUsers, error) {
-			return l.gate().LostUsers(ctx, stakes, judged, run.Saved)
-		})
-	}
-	if err == nil {
-		found.Review, err = l.reviewed(ctx, l, run, judged, l.reviewLogs, l.reviewJumps)
+		found.Review, err = l.reviewed(ctx, l, of, l.reviewLogs, l.reviewJumps)
 	}
 	return found, err
 }

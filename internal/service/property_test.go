@@ -160,7 +160,7 @@ func (k *keeper) add() {
 		k.promised = k.promised || install > present || k.hasEarlyEvidence()
 	}
 	k.note("%q is added", row)
-	k.amend(true, service.AmendRequest{Update: text(row)})
+	k.amend(false, service.AmendRequest{Update: text(row)}) // It has no users, and so can turn nothing.
 	k.looks = append(k.looks, l)
 }
 
@@ -173,7 +173,7 @@ func (k *keeper) replan() {
 		k.dates[k.saved]++
 	}
 	k.note("the plan has the dates %v and the limit %d%%", k.dates, k.limit)
-	k.amend(counts, service.AmendRequest{Plan: k.plan()})
+	k.amend(counts && k.limit == 60, service.AmendRequest{Plan: k.plan()})
 }
 
 func (k *keeper) correct() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service/gate"
 )
 
 // A Reviewer adds to a review what one kind of a run's kept findings shows now.
@@ -17,26 +18,39 @@ type Reviewed struct {
 	Judged journal.Run
 	// Falls names the lists from which gate.MostUsers tells what resolvers had before amendments took some.
 	Falls []string
+	// Margin is that of Judged, and Planned that of Run.
+	Margin, Planned gate.Margin
 }
 
 // hasFindings reports whether a run has saved any that the gate may have to weigh again.
 func hasFindings(run journal.Run) bool { return run.Signals != nil || run.Watch.Of("") >= 0 }
 
-// reviewed has some reviewers read a run from a service.
-func (l *Local) reviewed(
-	ctx context.Context, from Service, run, judged journal.Run, reviewers ...Reviewer,
-) (journal.Review, error) {
-	if !hasFindings(run) {
-		return journal.Review{}, nil
-	}
+// weighed works out the margin against which every objection is held.
+func (l *Local) weighed(ctx context.Context, run, judged journal.Run) (Reviewed, error) {
 	stakes, _, err := l.gate().StakesOf(ctx, run)
 	if err != nil {
-		return journal.Review{}, err
+		return Reviewed{}, err
+	}
+	return inTurn(ctx, l.turns, len(stakes.Falls) > 0, func(ctx context.Context) (of Reviewed, err error) {
+		of = Reviewed{Run: run, Judged: judged, Falls: stakes.FallsOn(run.Seed)}
+		of.Margin, err = l.gate().Margin(ctx, run, judged, *stakes)
+		of.Planned = of.Margin
+		if err == nil && judged.Name != run.Name && hasFindings(run) {
+			of.Planned, err = l.gate().Margin(ctx, run, run, *stakes)
+		}
+		return of, err
+	})
+}
+
+// reviewed has some reviewers read a run from a service.
+func (l *Local) reviewed(ctx context.Context, from Service, of Reviewed, reviewers ...Reviewer) (journal.Review, error) {
+	if !hasFindings(of.Run) {
+		return journal.Review{}, nil
 	}
 	return guarded(ctx, l.turns, true, func(ctx context.Context) (review journal.Review, err error) {
 		for _, add := range reviewers {
 			if err == nil && add != nil {
-				err = add(ctx, from, Reviewed{run, judged, stakes.FallsOn(run.Seed)}, &review)
+				err = add(ctx, from, of, &review)
 			}
 		}
 		return review, err
@@ -62,12 +76,17 @@ func (l *Local) shownAround(ctx context.Context, command journal.Command, review
 	}
 	shown := journal.Shown{Seal: run.Approval, Entries: len(history.Entries)}
 	after, entries, err := l.store.Try(ctx, command)
+	var of Reviewed
 	if err == nil {
-		shown.Before.Review, err = l.reviewed(ctx, tried{l, history}, run, run, reviewer)
+		of, err = l.weighed(ctx, run, run)
+	}
+	if err == nil {
+		shown.Before.Review, err = l.reviewed(ctx, tried{l, history}, of, reviewer)
 	}
 	if err == nil {
 		history.Entries = append(history.Entries[:shown.Entries:shown.Entries], entries...)
-		shown.After, err = l.reviewed(ctx, tried{l, history}, after, after, reviewer)
+		of.Run, of.Judged = after, after
+		shown.After, err = l.reviewed(ctx, tried{l, history}, of, reviewer)
 	}
 	if err != nil {
 		return journal.Shown{Unknown: true}
@@ -76,8 +95,8 @@ func (l *Local) shownAround(ctx context.Context, command journal.Command, review
 }
 
 // saveFinding also seals what the gate then finds, if that has just been worked out. It needs no coordinator later.
-func (l *Local) saveFinding(ctx context.Context, command journal.Command) (journal.Run, error) {
-	run, err := l.store.WriteWith(ctx, command, nil, command.Lists())
+func (l *Local) saveFinding(ctx context.Context, command journal.Command, blobs ...[]byte) (journal.Run, error) {
+	run, err := l.store.WriteWith(ctx, command, blobs, command.Lists())
 	if err == nil && command.Shown.Seal != "" {
 		l.shownBefore(ctx, run)
 	}

@@ -3,9 +3,11 @@ package service
 import (
 	"context"
 	"reflect"
+	"slices"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/plan"
 )
 
@@ -39,6 +41,21 @@ func (l *Local) notRoutine(
 	return parts, err
 }
 
+// isExempt reports whether a routine amendment is no turn, whatever its reports show. Other dates and newer
+// observations never are one. What else a real rollover's may hold, the gate's margin weighs by itself, so the next
+// reports count as a turn only if nothing else can have brought it about.
+func isExempt(run journal.Run, before, after *plan.Plan, resolvers population.Difference) bool {
+	if resolvers.OnlyObserved() && onlyDatesDiffer(before, after) && after.End == before.End {
+		return true
+	}
+	if !run.Actual || before.Limits == nil || resolvers.Backfills() {
+		return false
+	}
+	sameDate := func(a, b plan.Step) bool { return a.At == b.At }
+	eases := resolvers.Gained() > 0 || len(resolvers.Falls) > 0 || after.End > before.End
+	return !eases || resolvers.Renews() || !slices.EqualFunc(before.Steps, after.Steps, sameDate) || !run.Complete()
+}
+
 // beyondCarrying compares the later population with the earlier one as a new model stores it.
 func (l *Local) beyondCarrying(ctx context.Context, run journal.Run, c change) (none population.Difference, _ error) {
 	before, err := l.roster(ctx, c.before, run.Seed)
@@ -60,11 +77,9 @@ func isAsStrict(is, was *plan.Limits) bool {
 	if is == nil || was == nil {
 		return was == nil
 	}
-	var looser phrases
-	looser.limits(was, is)
 	rest := *is
 	rest.UsersFailingPPB, rest.PeakPPB = was.UsersFailingPPB, was.PeakPPB
 	rest.After, rest.For = was.After, was.For
 	rest.UsersExposedPPB, rest.Except = was.UsersExposedPPB, was.Except
-	return len(looser) == 0 && reflect.DeepEqual(&rest, was)
+	return len(gate.Loosenings(was, is)) == 0 && reflect.DeepEqual(&rest, was)
 }

@@ -40,10 +40,14 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Watched: watched,
 		}
-		if watched.Looks.Of("") >= 0 {
+		var blobs [][]byte
+		if i, none := watched.Looks.Of(""), []byte(journal.NoJumps); i >= 0 {
+			if watched.Looks[i].Jumped == journal.Hash(none) { // A posted look uploads no list.
+				blobs = append(blobs, none)
+			}
 			command.Shown = l.shownAround(ctx, command, l.reviewJumps)
 		}
-		return l.saveFinding(ctx, command)
+		return l.saveFinding(ctx, command, blobs...)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/capture"
@@ -21,6 +22,8 @@ const (
 	jumpFactor = 10
 	// oneFetch is how many queries a healthy resolver may send together, as at its start.
 	oneFetch = 3
+	// StaleAfter is how many seconds may pass before a capture is no news of the present.
+	StaleAfter = 2 * input.Hour
 )
 
 // windows are the last stretches of the captures in which queries are counted. A program that fails quietly, with
@@ -51,7 +54,7 @@ type Jumps struct {
 	// Unread is the error of a file that could not be read. The others still count.
 	Unread error
 	// Partial is set if they prove no calm: a file is unread, one of the last day lacks packets or was mostly passed
-	// over, or their end is ahead of the clock.
+	// over, a server's end long before the others', or their end is ahead of the clock.
 	Partial bool
 }
 
@@ -120,17 +123,50 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	if solid := zone.withoutSlightEnd(timely); len(solid) < len(timely) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
+	result.addBehind(zone, timely)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
 	return result, nil
 }
 
+// addBehind searches the captures of each server by themselves, if they end before the others. Its clock may be slow,
+// or its captures may have stopped. Either way the others are no news of it, so they prove no calm.
+func (j *Jumps) addBehind(zone Zone, files []*counted) {
+	defer func(until int64) { j.Until = until }(j.Until)
+	slices.SortFunc(files, func(a, b *counted) int { return byEnd(b, a) })
+	for i, file := range files {
+		end, until := file.steady.End(), files[0].steady.End()
+		if len(file.Asked) == 0 || end+2*slotSeconds >= min(until, zone.Now) ||
+			slices.ContainsFunc(files[:i], file.sharesServer) {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(files), func(other *counted) bool { return !file.sharesServer(other) })
+		j.add(zone.jumpsIn(own, steadyTime))
+		if end+StaleAfter < until {
+			j.Partial = true
+			j.Notes = append(j.Notes, fmt.Sprintf("%s ends %s before the others, and no later capture has its server. "+
+				"Check that host's clock, or remove the file.", file.path, display.Duration(until-end)))
+		}
+	}
+}
+
+func byEnd(a, b *counted) int { return cmp.Compare(a.steady.End(), b.steady.End()) }
+
+func (c *counted) sharesServer(other *counted) bool {
+	for address := range c.Asked {
+		if other.Asked[address] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // withoutSlightEnd leaves out the files that end after another since the zone's last change, if together they have
 // one source, or at most half of its own. They may hold only stray dates, and could not show that its jumps are over.
 func (z Zone) withoutSlightEnd(files []*counted) []*counted {
 	files = slices.Clone(files)
-	slices.SortFunc(files, func(a, b *counted) int { return cmp.Compare(a.steady.End(), b.steady.End()) })
+	slices.SortFunc(files, byEnd)
 	solid, later := files, 0
 	for i, file := range slices.Backward(files) {
 		end := file.steady.End()

@@ -23,7 +23,7 @@ func (g Gate) StakesOf(ctx context.Context, run journal.Run) (stakes *journal.St
 		case entry.Kind == journal.KindStep && steps < run.Saved:
 			steps++
 			if run.Phases[steps].Irreversible {
-				stakes, unread = stakes.AfterIrreversible(entry.Reason), nil
+				stakes, unread = stakes.AfterIrreversible(entry.Reason != ""), nil
 			}
 		case i > 0 && entry.Population != history.Entries[i-1].Population:
 			c := Change{From: history.Entries[i-1].Inputs, To: entry.Inputs, Steps: steps}
@@ -69,6 +69,7 @@ func (g Gate) addStakes(
 		if err != nil {
 			return 0, err
 		}
+		stakes.Add(seed, d.Gained())
 		c.From.Seed, c.To.Seed = seed, seed
 		addInstall(stakes, journal.PastInstall{At: d.LastInstall, Steps: c.Steps, Inputs: c.From})
 		addInstall(stakes, journal.PastInstall{At: d.LastSeenInstall, Steps: c.Steps, Inputs: c.To})

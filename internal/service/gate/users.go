@@ -14,8 +14,8 @@ import (
 )
 
 // The limits count users, so taking users from a resolver makes room for its failure, whoever else gains them. But
-// estimates go up and down all the time. So each amendment saves whom it took users from, and the gate asks for a
-// reason only if a go would not stand with the failing and unknown resolvers at the most users that each has had.
+// estimates go up and down all the time. So each amendment saves whom it took users from, and the margin counts the
+// failing and unknown resolvers at the most users that each has had.
 
 // addFalls saves the pieces of a population.Stakes on one seed.
 func (g Gate) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, seed uint64) error {
@@ -31,67 +31,58 @@ func (g Gate) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]b
 	return g.Keep(ctx, blobs)
 }
 
-// LostUsers finds a go that rests on the users which a real rollover has lost, from its current phase on.
-// The reports are those of judged: the run itself, or its forecast for another date.
-func (g Gate) LostUsers(ctx context.Context, stakes *journal.Stakes, judged journal.Run, current int) (
-	*journal.LostUsers, error,
-) {
-	for index := range judged.AllSeeds() {
-		if lost, err := g.lostOnSeed(ctx, stakes, judged, current, index); lost != nil || err != nil {
-			return lost, err
-		}
-	}
-	return nil, nil
+// losses finds the users that the resolvers of one seed are short of their most. It reads nothing until it must.
+type losses struct {
+	record Record
+	run    journal.Run
+	index  int
+	falls  []string
+
+	job     *engine.Job
+	byShard [][]loss
+	total   int64
 }
 
-func (g Gate) lostOnSeed(
-	ctx context.Context, stakes *journal.Stakes, run journal.Run, current, index int,
-) (*journal.LostUsers, error) {
-	inputs := run.Inputs
-	inputs.Seed = run.AllSeeds()[index]
-	most, err := MostUsers(ctx, g, stakes.FallsOn(inputs.Seed))
-	if err != nil || len(most) == 0 {
-		return nil, err
+// A harm is the users that some resolvers have lost, and the id of the one that has lost the most.
+type harm struct {
+	users   int64
+	largest string
+}
+
+// of returns what those have lost who do not validate in a phase, trust a stolen key that its limits count, or are
+// at risk when the plan is cut short.
+func (l *losses) of(ctx context.Context, phase int, shown report.Phase, isCut bool) (none harm, _ error) {
+	if len(l.falls) == 0 || shown.Fails+shown.Unknown == 0 && shown.Limit.Exposed == nil && !isCut {
+		return none, nil
 	}
-	var job *engine.Job
-	var losses [][]loss
-	// Until the rows have been read, total is what they would have lost if none had any users left.
-	var total int64
-	for _, had := range most {
-		total += had
+	if err := l.read(ctx); err != nil || l.total == 0 {
+		return none, err
 	}
-	for phase := current; phase < len(run.Phases); phase++ {
-		sealed := run.ReportsFor(phase)[index]
-		shown, err := g.SealedReport(ctx, sealed.Report)
-		if err != nil {
-			return nil, err
-		}
-		if sealed.Decision != report.Go || total <= shown.Limit.LeastMargin() {
-			continue
-		}
-		if job == nil {
-			job, err = g.Job(ctx, inputs)
-			if err == nil {
-				losses, total, err = lossesOf(ctx, job.Roster(), most)
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		if total <= shown.Limit.LeastMargin() {
-			continue
-		}
-		blocks, err := g.Verdicts(ctx, run, phase, index)
-		if err != nil {
-			return nil, err
-		}
-		lost, err := lostByTheHarmed(ctx, job, blocks, losses, shown.Limit.Exposed != nil)
-		if err != nil || lost.Users > shown.Limit.LeastMargin() {
-			lost.Step = shown.Step
-			return &lost, err
-		}
+	blocks, err := l.record.Verdicts(ctx, l.run, phase, l.index)
+	if err != nil {
+		return none, err
 	}
-	return nil, nil
+	stolen := l.job.Timeline().Phases[phase].Stolen
+	return l.byTheHarmed(ctx, blocks, func(r *verdict.Record) bool {
+		return r.Verdict != verdict.Validates || shown.Limit.Exposed != nil && r.Trusts&stolen != 0 ||
+			isCut && r.Risk != verdict.NoCause
+	})
+}
+
+func (l *losses) read(ctx context.Context) error {
+	if l.job != nil {
+		return nil
+	}
+	inputs := l.run.Inputs
+	inputs.Seed = l.run.AllSeeds()[l.index]
+	most, err := MostUsers(ctx, l.record, l.falls)
+	if err == nil {
+		l.job, err = l.record.Job(ctx, inputs)
+	}
+	if err == nil {
+		l.byShard, l.total, err = lossesOf(ctx, l.job.Roster(), most)
+	}
+	return err
 }
 
 // MostUsers returns, by id, the most that each resolver has had before any of some falls.
@@ -140,41 +131,36 @@ func lossesOf(ctx context.Context, r *population.Roster, most map[string]int64) 
 	return losses, total, err
 }
 
-// lostByTheHarmed adds up the losses of the resolvers that do not validate in a phase.
-func lostByTheHarmed(
-	ctx context.Context, job *engine.Job, blocks [][]byte, losses [][]loss, withExposed bool,
-) (lost journal.LostUsers, err error) {
-	stolen := job.Timeline().Phases[len(job.Plan().Steps)].Stolen
-	harmed := make([][]loss, len(losses))
-	err = parallel.Each(ctx, len(losses), func(shard int) error {
-		if len(losses[shard]) == 0 {
+func (l *losses) byTheHarmed(
+	ctx context.Context, blocks [][]byte, isHarmed func(*verdict.Record) bool,
+) (lost harm, err error) {
+	harmed := make([][]loss, len(l.byShard))
+	err = parallel.Each(ctx, len(harmed), func(shard int) error {
+		if len(l.byShard[shard]) == 0 {
 			return nil
 		}
-		records, err := job.Records(shard, blocks[shard])
+		records, err := l.job.Records(shard, blocks[shard])
 		if err == nil {
-			validates := func(l loss) bool {
-				r := &records[l.place]
-				return r.Verdict == verdict.Validates && (!withExposed || r.Trusts&stolen == 0)
-			}
-			harmed[shard] = slices.DeleteFunc(slices.Clone(losses[shard]), validates)
+			isSound := func(one loss) bool { return !isHarmed(&records[one.place]) }
+			harmed[shard] = slices.DeleteFunc(slices.Clone(l.byShard[shard]), isSound)
 		}
 		return err
 	})
 	largest, in := loss{}, 0
 	for shard, some := range harmed {
 		for _, one := range some {
-			lost.Users += one.users
+			lost.users += one.users
 			if one.users > largest.users {
 				largest, in = one, shard
 			}
 		}
 	}
-	if err != nil || lost.Users == 0 {
+	if err != nil || lost.users == 0 {
 		return lost, err
 	}
-	shard, err := job.Roster().Shard(in)
+	shard, err := l.job.Roster().Shard(in)
 	if err == nil {
-		lost.Largest = string(shard.AppendID(nil, largest.place))
+		lost.largest = string(shard.AppendID(nil, largest.place))
 	}
 	return lost, err
 }

@@ -67,10 +67,17 @@ func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {
 	}
 	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
-		allowOthers(&allowed, heard, day)
+		own, behind := allowed.always, standing{always: ^keyset.Keys(0)}
+		allowOthers(&behind, heard, day)
+		allowed.add(behind.always, behind.ever)
 		// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
 		shown := signalled.always & signalled.ever
+		// Yet a key that no client holds is the cache's own, and a client that lacks it explains the signals without it.
+		shown |= signalled.ever &^ behind.always &^ behind.ever
 		lacking := allowed.always &^ shown
+		if l.sendsSignals() { // Whatever its clients lack, some signal must have its own keys.
+			lacking |= own &^ signalled.ever
+		}
 		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
 			unnamed := c.unnamed &^ signalled.ever // A later command may name those keys.

@@ -15,8 +15,6 @@ import (
 	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 // comparing is a Comparison in the making.
@@ -59,7 +57,7 @@ type comparing struct {
 	relays map[string]*relay
 	// sources matches the log's to the resolvers.
 	sources *population.Sources
-	// spare is how many more users could fail for good.
+	// spare is that of the gate.Margin.
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
 	awaited map[string]int64
@@ -132,15 +130,16 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	terms, err := run.Terms(ctx)
+	margin, err := run.Margin(ctx)
 	if err != nil {
 		return nil, err
 	}
+	c.spare = margin.Spare
 	forecast, err := c.forecastFor(ctx, given, shares)
 	if err != nil {
 		return nil, err
 	}
-	result, err := c.compare(ctx, forecast, terms, save)
+	result, err := c.compare(ctx, forecast, save)
 	if err != nil {
 		return nil, err
 	}
@@ -151,14 +150,8 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	return result, c.describe(ctx, result.Contradictions)
 }
 
-// compare sets the log beside a forecast, once its days and keys are chosen. Terms is as in usersToSpare.
-func (c *comparing) compare(
-	ctx context.Context, forecast *holdings.Forecast, terms []*plan.Plan, save toSave,
-) (_ *Comparison, err error) {
-	c.spare, err = c.usersToSpare(ctx, terms)
-	if err != nil {
-		return nil, err
-	}
+// compare sets the log beside a forecast, once its days and keys are chosen.
+func (c *comparing) compare(ctx context.Context, forecast *holdings.Forecast, save toSave) (*Comparison, error) {
 	tallies, err := c.tally(ctx, forecast)
 	if err != nil {
 		return nil, err
@@ -217,24 +210,4 @@ func (c *comparing) describe(ctx context.Context, all []Contradiction) error {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
 	return err
-}
-
-// usersToSpare returns how many more could fail for good: what the limits allow, or the thinnest margin of any go
-// from the current phase on. Looser limits than those of the terms, to which a real rollover is held, give no more.
-func (c *comparing) usersToSpare(ctx context.Context, terms []*plan.Plan) (int64, error) {
-	p, whole := c.run.Job.Plan(), c.run.Whole
-	spare := c.run.UsersAllowedBy(p)
-	for phase := whole.Saved; p.Limits != nil && phase < len(whole.Phases); phase++ {
-		for _, sealed := range whole.ReportsFor(phase) {
-			if sealed == nil || sealed.Decision != report.Go {
-				continue
-			}
-			judged, err := c.run.ReportOf(ctx, sealed)
-			if err != nil {
-				return 0, err
-			}
-			spare = min(spare, max(judged.Limit.Margin, 0))
-		}
-	}
-	return max(spare-c.run.UsersGained(terms), 0), nil
 }

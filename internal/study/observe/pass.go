@@ -67,14 +67,14 @@ func (p *pass) take(t *tally, number int, sheet holdings.Sheet) error {
 		row := &p.table.Rows[i]
 		l := sender{Row: row, life: p.lives[row.Life].life, place: place{number, i}}
 		p.hearObservation(t, l)
+		l.served.Users = p.run.UsersOf(row.ID, row.Users)
 		if r := p.relays[row.ID]; r != nil {
 			r.sender, r.upstreams = l, p.routes[row.Route].relays
 			r.Row = new(*row)
 			r.ID = strings.Clone(row.ID)
 			continue
 		}
-		p.send(row)
-		l.served = l.served.Of(l.Users, p.run.MostUsers[l.ID])
+		p.send(row, l.served.Users)
 		sources = p.appendSources(sources[:0], l)
 		if len(sources) > 0 {
 			p.check(t, sources, l, nil)
@@ -91,9 +91,9 @@ func (p *pass) take(t *tally, number int, sheet holdings.Sheet) error {
 }
 
 // send has a resolver's signals go to the root, or to its caches.
-func (p *pass) send(row *holdings.Row) {
+func (p *pass) send(row *holdings.Row, users int64) {
 	own, r := &p.lives[row.Life], p.routes[row.Route]
-	r.users += row.Users
+	r.users += users
 	if len(r.relays) == 0 {
 		own.direct++
 		return

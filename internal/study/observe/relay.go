@@ -135,12 +135,12 @@ func (r *relay) findDepth() int {
 // settleRelays returns the tally of the caches, once every sheet has been read.
 func (c *comparing) settleRelays(routes *records.Routes) *tally {
 	for _, r := range c.relays {
-		routes.AddCache(r.number, r.Users, numbersOf(r.upstreams))
+		routes.AddCache(r.number, r.served.Users, numbersOf(r.upstreams))
 	}
 	t, served := c.newTally(), routes.Served()
 	deepestFirst := func(a, b *relay) int { return b.findDepth() - a.findDepth() }
 	for _, r := range slices.SortedFunc(maps.Values(c.relays), deepestFirst) {
-		r.served = served[r.number].Of(r.Users, c.run.MostUsers[r.ID])
+		r.served = served[r.number]
 		heard := r.heardStretches()
 		all := c.stretches(slices.Clone(heard), r.life, len(r.upstreams) > 0)
 		if len(r.upstreams) > 0 {

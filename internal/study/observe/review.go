@@ -19,8 +19,8 @@ type Question struct {
 	Judged journal.Run `json:"judged"`
 	// Findings has the run's entries with signals or logs.
 	Findings []journal.Entry `json:"findings"`
-	// Terms names the plans to whose limits the run is held, and Falls the lists of the users that it has lost.
-	Terms []string `json:"terms"`
+	// Spare is that of the gate's margin, and Falls names the lists of the users that the run has lost.
+	Spare int64    `json:"spare"`
 	Falls []string `json:"falls,omitempty"`
 }
 
@@ -63,14 +63,18 @@ func ReviewBy(ask func(context.Context, Question) (Answer, error)) service.Revie
 }
 
 // needsReview reports whether the logs may now show something else than their saved findings. Another date for the next
-// step matters only to those from after the planned one.
+// step matters only if it leaves less margin, and to the logs from after the planned one.
 func needsReview(of service.Reviewed, history journal.History) bool {
 	run, logs := of.Run, wholeLogs(history)
-	outdated := len(of.Falls) > 0 || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
+	outdated := of.Margin.Eased || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
+	var logged bool
 	for _, entry := range history.Entries {
-		outdated = outdated || hasLogs(entry) && entry.Inputs != run.Inputs
+		logged = logged || hasLogs(entry)
+		narrows := entry.Kind == journal.KindForecast || entry.Kind == journal.KindSeed // The margin was not yet known.
+		outdated = outdated || hasLogs(entry) && entry.Inputs != run.Inputs || logged && narrows
 	}
-	return outdated && len(logs) > 0 && (of.Judged.Name == run.Name || logs[0].Day.After(run.Phases[run.Saved+1].From))
+	return len(logs) > 0 && (of.Margin.Spare < of.Planned.Spare ||
+		outdated && (of.Judged.Name == run.Name || logs[0].Day.After(run.Phases[run.Saved+1].From)))
 }
 
 // questionOf leaves out what tells a run from one that was only tried, or that has had a step approved since.
@@ -83,7 +87,7 @@ func questionOf(of service.Reviewed, history journal.History) Question {
 		}
 	}
 	q := Question{
-		Run: timeless(of.Run), Judged: timeless(of.Judged), Terms: history.PlansSinceReason(of.Run), Falls: of.Falls,
+		Run: timeless(of.Run), Judged: timeless(of.Judged), Spare: of.Margin.Spare, Falls: of.Falls,
 	}
 	for _, e := range history.Entries {
 		if e.Signals != nil || hasLogs(e) {

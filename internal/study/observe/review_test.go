@@ -256,7 +256,7 @@ func TestALagGivesWayToEvidenceButNotToOtherFigures(t *testing.T) {
 	}
 }
 
-func TestAddedUsersWidenTheMarginOnlyForLaterLogs(t *testing.T) {
+func TestAddedUsersWidenTheMarginForNoLog(t *testing.T) {
 	for _, logFirst := range []bool{true, false} {
 		r := newNamed(t, "bank,50000\n")
 		if logFirst {
@@ -264,7 +264,7 @@ func TestAddedUsersWidenTheMarginOnlyForLaterLogs(t *testing.T) {
 		}
 		updating("id,users\ncrowd,9000000\n")(r)
 		r.save(june(11, "bank 1"))
-		if got := r.objections(); (got != "") != logFirst {
+		if got := r.objections(); !strings.Contains(got, "lag the forecast") {
 			t.Errorf("with a log first %t: %q", logFirst, got)
 		}
 	}

@@ -105,10 +105,6 @@ func (r *Reviewer) review(ctx context.Context, q Question) (Answer, error) {
 	}
 	c.readSets()
 	c.findAwaited(q.Findings)
-	terms, err := jobs.Plans(ctx, r.node, q.Terms)
-	if err != nil {
-		return Answer{}, err
-	}
 	// A run's own forecast goes on to the next step, so that it serves the logs of the days to come too.
 	days := dayRange{max(signals.DayOf(logs[len(logs)-1].Day), c.reach.first), c.last()}
 	if q.Judged.Name == q.Run.Name {
@@ -118,14 +114,14 @@ func (r *Reviewer) review(ctx context.Context, q Question) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	found, err := c.compare(ctx, forecast, terms, toSave{history: history})
+	found, err := c.compare(ctx, forecast, toSave{history: history})
 	if err != nil {
 		return Answer{}, err
 	}
 	return Answer{Days: found.findings, Disproved: found.disproved}, nil
 }
 
-// begin opens the judged run. The logs, lags and margins are those of the real one, even if the forecast is a branch's.
+// begin opens the judged run. The logs and lags are those of the real one, even if the forecast is a branch's.
 func (r *Reviewer) begin(ctx context.Context, q Question) (*comparing, error) {
 	job, err := r.node.Job(ctx, q.Judged.Inputs)
 	if err != nil {
@@ -136,7 +132,7 @@ func (r *Reviewer) begin(ctx context.Context, q Question) (*comparing, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &comparing{run: run, timeline: job.Timeline()}
+	c := &comparing{run: run, timeline: job.Timeline(), spare: q.Spare}
 	return c, c.findReach(ctx, run.FirstUnsealed())
 }
 

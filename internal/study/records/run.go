@@ -23,6 +23,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/verdictblock"
 	"halvard.example/rollcall/keyset"
@@ -241,8 +242,21 @@ func (r *Run) Report(ctx context.Context, phase int) (report.Phase, error) {
 }
 
 // ReportOf returns the report that any seal or forecast names.
-func (r *Run) ReportOf(ctx context.Context, seal *journal.Sealed) (sealed report.Phase, _ error) {
-	encoded, err := r.blobs.Blob(ctx, seal.Report)
+func (r *Run) ReportOf(ctx context.Context, seal *journal.Sealed) (report.Phase, error) {
+	return r.sealedReport(ctx, seal.Report)
+}
+
+// Margin returns the gate's, as far as a command can know it.
+func (r *Run) Margin(ctx context.Context) (gate.Margin, error) {
+	terms, err := gate.TermsOf(ctx, r.service, r.Whole)
+	if err != nil {
+		return gate.Margin{}, err
+	}
+	return terms.Margin(ctx, r.sealedReport, r.Whole)
+}
+
+func (r *Run) sealedReport(ctx context.Context, hash string) (sealed report.Phase, _ error) {
+	encoded, err := r.blobs.Blob(ctx, hash)
 	if err == nil {
 		err = json.Unmarshal(encoded, &sealed)
 	}

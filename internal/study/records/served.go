@@ -147,16 +147,14 @@ func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, 
 		caches, err = r.caches(ctx)
 	}
 	for index, s := range byIndex {
-		s.Served = caches[index].Of(s.Users, r.MostUsers[s.ID])
+		s.Served = caches[index]
+		s.Served.Users = max(s.Served.Users, r.UsersOf(s.ID, s.Users))
 	}
 	return senders, err
 }
 
-// Of completes what Routes has for a resolver, if anything, given its own users and the most that it has had.
-func (s Served) Of(own, most int64) Served {
-	s.Users = max(s.Users, own) + max(most-own, 0)
-	return s
-}
+// UsersOf returns those with which a resolver counts, given its own.
+func (r *Run) UsersOf(id string, own int64) int64 { return max(own, r.MostUsers[id]) }
 
 // eachLink draws every resolver on all cores, and visits one at a time.
 func (r *Run) eachLink(ctx context.Context, visit func(index int, users int64, upstreams []int)) error {
@@ -172,6 +170,9 @@ func (r *Run) eachLink(ctx context.Context, visit func(index int, users int64, u
 		for i := range users {
 			shard.Draw(i, &drawn)
 			users[i], upstreams[i] = drawn.Users, slices.Clone(drawn.Upstreams())
+			if len(r.MostUsers) > 0 {
+				users[i] = r.UsersOf(string(shard.AppendID(nil, i)), users[i])
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/study/watch/conform"
@@ -18,9 +17,8 @@ import (
 // A record is a run as the root is held against it.
 type record struct {
 	journal.Run
-	plan *plan.Plan
-	// terms holds the plans whose limits count.
-	terms []*plan.Plan
+	plan  *plan.Plan
+	terms gate.Terms
 	// saved has only the steps that are saved, and whole has them all.
 	saved, whole *conform.Reference
 }
@@ -40,14 +38,11 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 		return nil
 	}
 	r := &record{Run: run}
-	r.plan, err = jobs.Plan(ctx, svc, run.Plan)
-	r.terms = []*plan.Plan{r.plan}
-	if err == nil && run.Actual {
-		r.terms, err = gate.PlansSinceReason(ctx, svc, run)
-	}
+	r.terms, err = gate.TermsOf(ctx, svc, run)
 	if err != nil {
 		return err
 	}
+	r.plan = r.terms.Plans[0]
 	names := importer.KeyNames{Plan: r.plan, Tags: w.Tags}
 	r.saved, err = conform.NewReference(names, run.Saved)
 	if err != nil {
@@ -62,16 +57,10 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 
 // usersAllowed returns how many may fail for good under the strictest limits, or 0 without any.
 func (r *record) usersAllowed() int64 {
-	var allowed []int64
-	for _, p := range r.terms {
-		if p.Limits != nil {
-			allowed = append(allowed, p.Limits.UsersAllowed(r.Users))
-		}
-	}
-	if allowed == nil {
+	if !slices.ContainsFunc(r.terms.Plans, func(p *plan.Plan) bool { return p.Limits != nil }) {
 		return 0
 	}
-	return slices.Min(allowed)
+	return r.terms.Allowed(r.Users)
 }
 
 // second returns the one of the plan at which the root should be. A real rollover's saved steps have been

@@ -7,14 +7,17 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -36,14 +39,38 @@ func readList(ctx context.Context, svc service.Service, hash string) (addresses 
 	return addresses, err
 }
 
-// Review is a service.Reviewer. It weighs the saved jumps by the users and the limits that the run has now.
+// Review is a service.Reviewer. It weighs the saved jumps against the gate's margin.
 // It lifts no departure, or else any amendment that adds users or moves them could.
 func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
 	history, err := svc.Journal(ctx, of.Run.Name)
-	if err != nil || of.Judged.Name != of.Run.Name {
+	if err != nil || of.Judged.Name != of.Run.Name && of.Margin.Spare >= of.Planned.Spare {
 		return err
 	}
-	looks := history.JumpsToReview(of.Run.Inputs, len(of.Falls) > 0)
+	isNarrower := of.Margin.Eased || of.Margin.Spare < of.Margin.Allowed
+	var looks []report.Look
+	for _, entry := range history.Entries {
+		i := entry.Watch.Of("")
+		switch {
+		case i < 0 || !isNarrower && entry.Inputs == of.Run.Inputs:
+		case entry.Watch[i].Jumped != "":
+			looks = append(looks, entry.Watch[i])
+		case entry.Watch[i].Departures == nil:
+			then, err := jobs.Plan(ctx, svc, entry.Plan)
+			if err != nil {
+				return err
+			}
+			allowed := (&record{Run: of.Run, terms: gate.Terms{Plans: []*plan.Plan{then}}}).usersAllowed()
+			if isNarrower || entry.Population != of.Run.Population || of.Margin.Spare < allowed {
+				review.Unweighed = append(review.Unweighed, entry.Seq)
+			}
+		}
+	}
+	return reviewKept(ctx, svc, of, looks, review)
+}
+
+func reviewKept(
+	ctx context.Context, svc service.Service, of service.Reviewed, looks []report.Look, review *journal.Review,
+) (err error) {
 	lists, names := map[string][]netip.Addr{}, map[string]bool{}
 	for _, look := range looks {
 		if lists[look.Jumped] != nil {
@@ -60,36 +87,71 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	if len(names) == 0 {
 		return nil
 	}
-	r := record{Run: of.Run}
-	r.terms, err = gate.PlansSinceReason(ctx, svc, of.Run)
+	run, err := records.Open(ctx, svc, of.Run)
 	if err != nil {
 		return err
 	}
-	senders, err := sendersOf(ctx, svc, of, slices.Collect(maps.Keys(names)))
+	senders, err := sendersOf(ctx, svc, run, of.Falls, slices.Collect(maps.Keys(names)))
+	unforeseen := sync.OnceValues(func() (map[string]*records.Sender, error) { return withoutFailing(ctx, run, senders) })
+	r := record{Run: of.Run}
 	review.Jumps = map[string][]report.Departure{}
-	for _, look := range looks {
+	for i := 0; err == nil && i < len(looks); i++ {
 		var jumps []traffic.Jump
-		for _, address := range lists[look.Jumped] {
+		for _, address := range lists[looks[i].Jumped] {
 			jumps = append(jumps, traffic.Jump{Address: address})
 		}
-		var t Traffic
+		t := Traffic{UsersAllowed: of.Margin.Allowed}
 		r.weigh(&t, jumps, senders)
-		if len(t.departures()) > 0 && !slices.Equal(t.departures(), look.Departures) {
-			review.Jumps[look.Jumped] = t.departures()
+		if of.Margin.Spare < t.Users && t.Users <= t.UsersAllowed {
+			var rest map[string]*records.Sender
+			rest, err = unforeseen()
+			t = Traffic{UsersAllowed: of.Margin.Spare}
+			r.weigh(&t, jumps, rest)
+		}
+		if len(t.departures()) > 0 && !slices.Equal(t.departures(), looks[i].Departures) {
+			review.Jumps[looks[i].Jumped] = t.departures()
 		}
 	}
 	return err
 }
 
-// sendersOf also has the resolvers that an amendment has dropped.
-func sendersOf(
-	ctx context.Context, svc service.Service, of service.Reviewed, names []string,
+// withoutFailing takes the users from the senders that the forecast has failing from now to its end. The margin has
+// counted those already.
+func withoutFailing(
+	ctx context.Context, run *records.Run, senders map[string]*records.Sender,
 ) (map[string]*records.Sender, error) {
-	run, err := records.Open(ctx, svc, of.Run)
+	phases, err := run.Fetch(ctx, []int{run.Saved, len(run.Phases) - 1})
 	if err != nil {
 		return nil, err
 	}
-	run.MostUsers, err = gate.MostUsers(ctx, svc, of.Falls)
+	rest, byShard := maps.Clone(senders), map[int][]string{}
+	for name, s := range senders {
+		if s != nil && s.ID != "" {
+			shard := run.Job.Roster().ShardOf(s.Index)
+			byShard[shard] = append(byShard[shard], name)
+		}
+	}
+	for shard, names := range byShard {
+		now, nowErr := phases[0].RecordsOf(nil, shard)
+		last, lastErr := phases[1].RecordsOf(nil, shard)
+		if err := cmp.Or(nowErr, lastErr); err != nil {
+			return nil, err
+		}
+		first, _ := run.Span(shard)
+		for _, name := range names {
+			if i := senders[name].Index - first; now[i].FailingAtEnd && last[i].FailingAtEnd {
+				rest[name] = new(records.Sender)
+			}
+		}
+	}
+	return rest, nil
+}
+
+// sendersOf also has the resolvers that an amendment has dropped.
+func sendersOf(
+	ctx context.Context, svc service.Service, run *records.Run, falls, names []string,
+) (_ map[string]*records.Sender, err error) {
+	run.MostUsers, err = gate.MostUsers(ctx, svc, falls)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -60,9 +61,9 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if err := w.lookUp(found.Jumps, round); err != nil {
 		return err
 	}
-	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources)}
+	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources), UsersAllowed: w.record.usersAllowed()}
 	w.record.weigh(t, found.Jumps, w.known.byName)
-	if round.At.Sub(t.Until) > 2*time.Hour {
+	if round.At.Unix()-found.Until > traffic.StaleAfter {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
 	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures()}
@@ -71,8 +72,11 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 		return saved.Site == "" && saved.Departures != nil && saved.At.Equal(t.Until)
 	}
 	look.Unsure = look.Unsure || look.Departures == nil && slices.ContainsFunc(w.record.Watch, endsAlike)
-	round.Traffic, round.Looks = t, append(round.Looks, look)
 	round.jumped = listOf(found.Jumps)
+	if len(found.Jumps) == 0 { // So the gate can weigh it again even if it is posted.
+		look.Jumped = journal.Hash(round.jumped)
+	}
+	round.Traffic, round.Looks = t, append(round.Looks, look)
 	return found.Unread
 }
 
@@ -100,7 +104,6 @@ func signersOf(answers []Answer) (tags []uint16) {
 
 // weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the loudest.
 func (r *record) weigh(t *Traffic, jumps []traffic.Jump, senders map[string]*records.Sender) {
-	t.UsersAllowed = r.usersAllowed()
 	mean := (r.Users + r.Resolvers - 1) / r.Resolvers
 	owners, counted := map[string]Owner{}, map[*records.Sender]bool{}
 	var behind records.Headcount

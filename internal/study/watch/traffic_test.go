@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -163,6 +164,27 @@ func TestACaptureThatDroppedPacketsProvesNoCalm(t *testing.T) {
 		must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "a.pcapng"), file.Bytes(), 0o600))
 		if look := f.expect(t).Looks[0]; look.Unsure != (dropped > 0) {
 			t.Errorf("with %d dropped: %+v", dropped, look)
+		}
+	}
+}
+
+func TestOneServersCapturesAreNoNewsOfAnother(t *testing.T) {
+	for _, slow := range []int64{0, 7 * hour, 2 * day} {
+		for gap, jumps := range map[int64]bool{60: true, 4 * hour: false} {
+			f := watchingTraffic(t)
+			var packets []capturetest.Packet
+			for at := int64(6 * hour); at > 0; at -= gap {
+				// Over IPv6 they go to another server.
+				packets = slices.Insert(packets, 0, capturetest.Fetch(f.time(switchAt+at-slow), "2001:db9::1"))
+			}
+			must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "north"), capturetest.As("pcap", packets...), 0o600))
+			f.capture("south", switchAt+4*hour, 2*hour+1, map[string]int64{campus: 2 * hour, stranger: 2 * hour})
+			round := must.Have(f.Look(t.Context()))
+			named := strings.Contains(strings.Join(round.Notes, ""), "north ends")
+			if look := round.Looks[0]; round.OK == jumps || look.Unsure != (slow > 0) || named != (slow > 0) ||
+				jumps && !look.At.Equal(round.At.Add(-time.Second)) {
+				t.Errorf("%s slow, with a query every %d seconds: %+v, %q", input.FormatDuration(slow), gap, look, round.Notes)
+			}
 		}
 	}
 }
