@@ -140,7 +140,7 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 	b.Origin.Past = min(b.Origin.Past, b.Saved) // The steps after those may no longer be the ones that were performed.
 	b.revise(c)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)
-	b.append(c.At, entry)
+	b.appendEvidence(c, entry)
 }
 
 // owesReason reports whether the amendment gives no reason, although it could.

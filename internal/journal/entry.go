@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"time"
 
 	"halvard.example/rollcall/report"
@@ -44,7 +45,9 @@ type Entry struct {
 	Step    string    `json:"step"`
 	Actor   string    `json:"actor"`
 	SavedAt time.Time `json:"saved_at"`
-	Note    string    `json:"note"`
+	// Clock is what the replica's showed, if that is before SavedAt, which never goes back.
+	Clock time.Time `json:"clock,omitzero"`
+	Note  string    `json:"note"`
 	// Inputs are those of the run when the entry was saved.
 	Inputs
 	// Through is the last step of a new target.
@@ -97,6 +100,10 @@ type Entry struct {
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
 }
+
+// came returns when the entry was saved, as the guards against evidence from the future take it. One replica whose
+// clock is ahead must not turn them off for all later entries.
+func (e Entry) came() time.Time { return cmp.Or(e.Clock, e.SavedAt) }
 
 // SealedInputs returns the inputs that give the entry's Seal.
 func (e Entry) SealedInputs() Inputs {

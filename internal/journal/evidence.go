@@ -46,7 +46,7 @@ func (b *runRecord) arrivals() (arrivals []Arrival) {
 		}
 		arrival := Arrival{Inputs: entry.Inputs, TakesBack: !slices.Contains(b.Additive, entry.Seq)}
 		if !slices.Contains(b.Timely, entry.Seq) {
-			arrival.Horizon = entry.SavedAt.Add(clockSlack)
+			arrival.Horizon = entry.came().Add(clockSlack)
 		}
 		if !arrival.Horizon.IsZero() || arrival.TakesBack && len(arrivals) > 0 {
 			arrivals = append(arrivals, arrival)
@@ -58,7 +58,7 @@ func (b *runRecord) arrivals() (arrivals []Arrival) {
 // noteTimely follows the entry that gives a run its inputs. It spares Arrivals the populations that cannot matter.
 func (b *runRecord) noteTimely(c Command) {
 	entry := b.Entries[len(b.Entries)-1]
-	if c.Format >= formatEarlyEvidenceByID && b.Actual && !IsAhead(b.LastObserved, entry.SavedAt) {
+	if c.Format >= formatEarlyEvidenceByID && b.Actual && !IsAhead(b.LastObserved, entry.came()) {
 		b.Timely = append(slices.Clip(b.Timely), entry.Seq)
 	}
 	if c.Format >= formatStakes && b.Actual && c.Amend != nil && !c.Amend.TakesBack {
@@ -89,10 +89,11 @@ func (b *runRecord) earlyEvidence(c Command) (early objection) {
 }
 
 // isDrill reports whether a step is recorded ahead of the calendar, where only the order of its own dates tells.
-// Every timely dry run is ahead of it too, so that is a drill's only if the step before it still is.
+// A timely dry run is ahead of it too, and so is any step at a replica whose clock is slow. So it is a drill's only if
+// the step before it still is.
 func (b *runRecord) isDrill(c Command) bool {
 	before := b.savedStep(b.Phases[b.Saved].Step)
-	return IsAhead(c.Step.PerformedAt, c.At) && (!c.dryRun || IsAhead(before.PerformedAt, c.At))
+	return IsAhead(c.Step.PerformedAt, c.At) && (!c.dryRun && c.Format < formatOwnClocks || IsAhead(before.PerformedAt, c.At))
 }
 
 // Evidence names one resolver's observation.

@@ -104,6 +104,9 @@ const formatDatedRemains = 7
 // them against every go until a step's reason has answered for that.
 const formatOneMargin = 8
 
+// formatOwnClocks holds evidence against the clock of the replica that took it, whatever an earlier one showed.
+const formatOwnClocks = 8
+
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
 	l.mu.RLock()

@@ -47,7 +47,7 @@ func unheard(lacks []report.Lack, entries []Entry) (left []report.Lack) {
 
 // bringsNews reports whether the entry's signals of some day are later than a lack, and were not saved too early.
 func (e Entry) bringsNews(day time.Time, of report.Lack) bool {
-	return day.After(of.Day) && (!IsAhead(day, e.SavedAt) || IsAhead(of.Day, e.SavedAt))
+	return day.After(of.Day) && (!IsAhead(day, e.came()) || IsAhead(of.Day, e.came()))
 }
 
 // summedLacks holds the run's Lacks against what the last finding with any had to spare.

@@ -46,7 +46,7 @@ func (b *runRecord) looks() (looks []savedLook) {
 func (s savedLook) departs() bool { return len(s.Departures) > 0 }
 
 // isDrill reports whether the look was saved before its time.
-func (s savedLook) isDrill() bool { return IsAhead(s.At, s.entry.SavedAt) }
+func (s savedLook) isDrill() bool { return IsAhead(s.At, s.entry.came()) }
 
 func (s savedLook) compare(other savedLook) int {
 	return cmp.Or(strings.Compare(s.Site, other.Site), s.At.Compare(other.At), s.entry.Seq-other.entry.Seq)
@@ -60,7 +60,8 @@ func (s savedLook) outranks(older savedLook) bool {
 	}
 	sameUsers := s.Site != "" || s.Jumped != "" || s.entry.Population == older.entry.Population
 	sameInputs := s.root == older.root && sameUsers
-	return s.entry.Seq > older.entry.Seq || sameInputs && (older.isDrill() || s.entry.SavedAt.After(older.At))
+	wasPast := s.entry.came().After(older.At) && (older.entry.Clock.IsZero() || !s.At.After(older.entry.Clock))
+	return s.entry.Seq > older.entry.Seq || sameInputs && (older.isDrill() || wasPast)
 }
 
 // unlifted returns the departures that no good news outranks, by subject and time.

@@ -41,6 +41,14 @@ func (b *runRecord) state() Run {
 	return run
 }
 
+// appendEvidence is append for an entry that may bring dated evidence.
+func (b *runRecord) appendEvidence(c Command, entry Entry) {
+	if n := len(b.Entries); c.Format >= formatOwnClocks && n > 0 && c.At.Before(b.Entries[n-1].SavedAt) {
+		entry.Clock = c.At
+	}
+	b.append(c.At, entry)
+}
+
 // append adds an entry to the hash chain. Replicas' clocks
 // differ, so an entry is never dated before the one it follows.
 func (b *runRecord) append(at time.Time, entry Entry) {

@@ -69,7 +69,7 @@ func (b *runRecord) reviewedFindings(review Review) []Entry {
 		for _, entry := range b.Entries {
 			repeats := entry.Signals != nil && entry.Signals.AllLogs && entry.Signals.Day.Equal(day.Day)
 			if repeats || slices.ContainsFunc(entry.Logs, ofDay) {
-				reviewed.SavedAt = entry.SavedAt
+				reviewed.SavedAt = entry.came()
 			}
 		}
 		findings = append(findings, reviewed)

@@ -101,7 +101,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		news[len(news)-1].Logs = fresh
 	}
 	for _, entry := range news {
-		b.append(c.At, entry)
+		b.appendEvidence(c, entry)
 	}
 	b.outvotePosted(c)
 	if c.Format >= formatLagByKey {
@@ -211,7 +211,7 @@ func (e Entry) sameWordedFinding(other Entry) bool {
 	return e.sameFinding(other) && other.Actor == e.Actor && other.Note == e.Note
 }
 
-func (e Entry) savedEarly() bool { return IsAhead(e.Signals.Day, e.SavedAt) }
+func (e Entry) savedEarly() bool { return IsAhead(e.Signals.Day, e.came()) }
 
 // findings returns the entries that count for the standing of the signals.
 func (b *runRecord) findings() (entries []Entry) {

@@ -33,7 +33,7 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 	}
 	unsure := c.Watched.Looks.Of("") >= 0 && b.missed(c.Shown, matters)
 	b.noteShown(c)
-	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
+	b.appendEvidence(c, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
 	if c.Format >= formatAllLooks {
 		b.Watch = standingLooks(b.looks())
 	} else {

@@ -20,7 +20,10 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-var importEvery = flag.Int("import-every", 30, "the days between the imports of a healthy record")
+var (
+	importEvery = flag.Int("import-every", 30, "the days between the imports of a healthy record")
+	onCluster   = flag.String("cluster", "", "the absolute path of the cluster.json of a cluster to keep it on")
+)
 
 // An operator keeps a record with the command line, as the guides show.
 type operator struct {
@@ -98,6 +101,20 @@ func (o *operator) writeRoot(day int) {
 		fetch := capturetest.Fetch(date(day).Add(time.Duration(i*i)*97*time.Second), source)
 		packets = append(packets, fetch, fetch.OverTCP())
 	}
+	label := fmt.Sprintf("_ta-%04x", o.keys[0].KeyTag())
+	if low, high := o.keys[0].KeyTag(), o.keys[1].KeyTag(); day > 51 {
+		label = fmt.Sprintf("_ta-%04x-%04x", min(low, high), max(low, high))
+	}
+	var busy []capturetest.Packet // No two captures have the same volumes.
+	for i := range 6 + min(day, 300)/100 { // One that is first seen after the switch is unknown until then.
+		at, source := date(day).Add(time.Duration(i*i)*731*time.Second), fmt.Sprint("198.51.100.", 1+i)
+		fetch := capturetest.Fetch(at, source)
+		busy = append(busy, fetch, fetch.OverTCP(), capturetest.Query(at, source, label+".", dns.TypeNULL, 1232))
+		for n := range 5 + (day+i*i)%17 {
+			busy = append(busy, capturetest.Query(at.Add(time.Duration(n)*time.Second), source, "example.", dns.TypeNS, 1232))
+		}
+	}
+	o.write("busy/north.pcap", "%s", capturetest.As("pcap", busy...))
 	o.write("signals.dat", "%s", log)
 	o.write("north.pcap", "%s", capturetest.As("pcap", packets...))
 }
@@ -109,6 +126,7 @@ func (o *operator) importAll(day int) {
 	o.run("import state --hosts hosts --owners owners.csv --set state=kept --observed %s"+into+"hosts.csv", dateText(day))
 	o.run("import signals signals.dat --set users=1" + into + "signals.csv")
 	o.run("import traffic --site north=north.pcap --set users=1" + into + "traffic.csv")
+	o.run("import traffic --site north=busy/north.pcap --users 9000" + into + "busy.csv")
 }
 
 func TestTwoYearsOfImportsLogsAndMovedDatesNeedNoReason(t *testing.T) {
@@ -119,7 +137,7 @@ func TestTwoYearsOfImportsLogsAndMovedDatesNeedNoReason(t *testing.T) {
 		o.keys[i] = must.Have(dns.ReadRR(bytes.NewReader(file), "")).(*dns.DNSKEY)
 	}
 	t.Chdir(t.TempDir())
-	t.Setenv("ROLLCALL_CLUSTER", "")
+	t.Setenv("ROLLCALL_CLUSTER", *onCluster)
 	o.writePlan()
 	o.importAll(1)
 	o.run("rehearse plan.yaml --population hosts.csv --actual --name real --seeds 1..2")
@@ -137,13 +155,17 @@ func TestTwoYearsOfImportsLogsAndMovedDatesNeedNoReason(t *testing.T) {
 		}
 		if day%*importEvery == 0 {
 			o.importAll(day)
-			for _, file := range []string{"hosts.csv", "signals.csv", "traffic.csv"} {
+			for _, file := range []string{"hosts.csv", "signals.csv", "traffic.csv", "busy.csv"} {
 				o.run("amend real --update %s", file)
 			}
 			o.run("observe real signals.dat --save")
+			o.run("watch real --traffic busy --once --save")
 		}
 	}
 	shown := decoded[report.Report](o.run("report real --json"))
+	if shown.Decision != report.Go {
+		t.Fatal(shown.Reason)
+	}
 	if slices.ContainsFunc(shown.Amendments, func(a report.Amendment) bool { return a.NotRoutine || a.Turned != nil }) {
 		t.Errorf("the report lists %v", shown.Amendments)
 	}

@@ -8,7 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// Nothing uses a line's count, but a second tag can stand in its place: "19036,20326" without quotes in CSV.
+// Nothing uses a line's count unless it is zero, but a second tag can stand in its place: "19036,20326" without quotes in CSV.
 
 // A doubtfulCount is the first line of a file on which some number follows tags that it could be one of.
 type doubtfulCount struct {
@@ -32,6 +32,8 @@ func isCount(text []byte) bool {
 	count, err := input.ParseInt(string(text))
 	return err == nil && count >= 0
 }
+
+func isZero(count []byte) bool { return len(bytes.Trim(count, "0.,+-")) == 0 }
 
 func (c *countColumn) add(line *columns, file string, number int) {
 	// Counts are mostly this small, and only one tag in 650 is.

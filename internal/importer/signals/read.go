@@ -100,7 +100,7 @@ func (r *reader) read(name string, text io.Reader) error {
 		err := r.add(&line)
 		if err == nil {
 			counts.add(&line, name, number)
-			found = true
+			found = len(r.lines) > linesBefore
 			if firstOdd == nil && r.OddLines > oddBefore {
 				firstOdd = notTags(line.cells[2]).At(name, number)
 			}
@@ -144,6 +144,9 @@ func (r *reader) add(columns *columns) *fault.Error {
 				WithFix("check the year")
 		}
 		r.lastDate, r.lastDay = append(r.lastDate[:0], words[0]...), DayOf(date)
+	}
+	if len(words) == 4 && isZero(words[3]) { // A full table of counts lists what was never sent.
+		return nil
 	}
 	set, err := r.set(words[2])
 	if err != nil {

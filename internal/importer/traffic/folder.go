@@ -60,15 +60,18 @@ type count struct {
 	queries [keyset.Transports]uint32
 	// signal is the label of its last key-tag signal, or nil.
 	signal *string
+	// signalled is the second of that, and last that of its last query.
+	signalled, last uint32
 }
 
 func (c *count) add(m *capture.Message) {
 	if m.ForKeys {
 		c.queries[m.Transport]++
 	}
-	if m.Signals != nil {
-		c.signal = &m.Signals[0]
+	if m.Signals != nil && m.At >= c.signalled {
+		c.signal, c.signalled = &m.Signals[0], m.At
 	}
+	c.last = max(c.last, m.At)
 }
 
 // refresh brings the files up to date.

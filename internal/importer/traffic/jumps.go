@@ -33,7 +33,7 @@ var windows = [...]int64{input.Hour, input.Day}
 // A Jump is a source that asks for the key set far more often than it did.
 type Jump struct {
 	Address netip.Addr `json:"address"`
-	// Queries came within so many Seconds of capture.
+	// Queries came within so many Seconds of capture. Both are zero for a saved jump whose source is not heard.
 	Queries int64 `json:"queries"`
 	Seconds int64 `json:"seconds"`
 	// UsualPerDay is its rate before, or that of a healthy resolver if that is more.
@@ -67,6 +67,16 @@ type Zone struct {
 	Signers []uint16
 	// Now is the second that its clock shows.
 	Now int64
+	// Standing has the jumps that a record still holds against it.
+	Standing Standing
+}
+
+// Standing is some saved jumps. Each lasts until its source is heard to be calm, since captures without it may be of
+// other sites.
+type Standing struct {
+	Sources []netip.Addr
+	// First and Last are the seconds at which they were first and last saved.
+	First, Last int64
 }
 
 func (z Zone) lacksSigner(signal *string) bool {
@@ -84,6 +94,8 @@ type search struct {
 	captured  [len(windows)]int64
 	// before has the captured seconds of each earlier era. Until the first change, that is the time before the windows.
 	before []int64
+	// standing has the sources of the Zone's.
+	standing map[netip.Addr]bool
 }
 
 // Jumps reads what is new, and searches all of it.
@@ -101,7 +113,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	for _, file := range files {
 		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
 		garbled := file.Malformed+file.Incomplete > file.Queries || file.Queries == 0 && file.Unread > 0 ||
-			file.Dropped > 0
+			file.Dropped > 0 || file.Broken != "" && file.Covered.End()+2*slotSeconds < result.Until
 		result.Partial = result.Partial || file.unread != nil ||
 			garbled && (file.Covered == nil || file.Covered.End() > result.Until-input.Day)
 		if file.Queries > 0 && steadyTime(file).End() > zone.Now+2*slotSeconds {
@@ -124,6 +136,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
 	result.addBehind(zone, timely)
+	result.addUnheard(zone.Standing, files)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
@@ -147,6 +160,34 @@ func (j *Jumps) addBehind(zone Zone, files []*counted) {
 			j.Partial = true
 			j.Notes = append(j.Notes, fmt.Sprintf("%s ends %s before the others, and no later capture has its server. "+
 				"Check that host's clock, or remove the file.", file.path, display.Duration(until-end)))
+		}
+	}
+}
+
+// addUnheard carries on the standing jumps whose sources have sent nothing since.
+func (j *Jumps) addUnheard(standing Standing, files []*counted) {
+	if j.Until < standing.Last || len(standing.Sources) == 0 {
+		return
+	}
+	settled := map[netip.Addr]bool{}
+	for _, source := range standing.Sources {
+		settled[source] = false
+	}
+	for _, jump := range j.Jumps {
+		settled[jump.Address] = true
+	}
+	for _, file := range files {
+		for _, counts := range file.parts {
+			for _, c := range counts {
+				if is, stands := settled[c.source.Addr()]; stands && !is && int64(c.last) > standing.Last {
+					settled[c.source.Addr()] = true
+				}
+			}
+		}
+	}
+	for _, source := range standing.Sources {
+		if !settled[source] {
+			j.Jumps = append(j.Jumps, Jump{Address: source})
 		}
 	}
 }
@@ -217,7 +258,10 @@ func (j *Jumps) add(earlier *Jumps) {
 }
 
 func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) *Jumps {
-	result, s := &Jumps{}, search{Zone: z, files: files}
+	result, s := &Jumps{}, search{Zone: z, files: files, standing: map[netip.Addr]bool{}}
+	for _, source := range z.Standing.Sources {
+		s.standing[source] = true
+	}
 	var covered capture.Coverage
 	for _, file := range files {
 		if file.Queries > 0 {
@@ -318,6 +362,8 @@ func (s *search) each(part int, visit func(c *count, recent bool)) {
 type latest struct {
 	queries [len(windows)]queries
 	signal  *string
+	// signalled is when it sent that.
+	signalled uint32
 }
 
 func (s *search) latestOf(part int) map[capture.Address]latest {
@@ -327,7 +373,9 @@ func (s *search) latestOf(part int) map[capture.Address]latest {
 			return
 		}
 		sent := all[c.source]
-		sent.signal = cmp.Or(c.signal, sent.signal)
+		if c.signal != nil && c.signalled >= sent.signalled {
+			sent.signal, sent.signalled = c.signal, c.signalled
+		}
 		for w := range windows {
 			if c.number >= s.firstSlot[w] {
 				sent.queries[w].add(c)
@@ -352,12 +400,19 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 		}
 	})
 	for source, sums := range earlier {
-		sent, usual := lately[source], s.usual(sums)
+		sent, stands := lately[source], s.standing[source.Addr()]
+		if stands { // Ever since, it may have been as loud as now.
+			sums = sums[:min(len(sums), max(eraOf(s.Changes, s.Standing.First), 1))]
+		}
+		usual, lacks := s.usual(sums), s.lacksSigner(sent.signal)
+		if lacks { // Then it may have been failing in all the captures.
+			usual = min(usual, s.usual(nil))
+		}
 		for w, sum := range sent.queries {
 			if float64(sum.tries()) < jumpFactor*usual*float64(s.captured[w]) {
 				continue
 			}
-			if lacks := s.lacksSigner(sent.signal); sum.tries() >= jumpFactor || lacks && sum.tries() > oneFetch {
+			if sum.tries() >= jumpFactor || (lacks || stands && s.Signers == nil) && sum.tries() > oneFetch {
 				jumps = append(jumps,
 					Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day), lacks})
 				break

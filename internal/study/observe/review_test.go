@@ -80,6 +80,13 @@ func TestTheGateFindsEachLag(t *testing.T) {
 		"a day with only a foreign tag": func(r record, tags string) {
 			r.save(june(10) + "2027-06-11 bank " + strings.Replace(tags, "1", "9", 1))
 		},
+		"a foreign tag beside a sound signal": func(r record, tags string) {
+			r.save(june(10, "bank 1,2", "bank "+strings.Replace(tags, "1", "9", len(tags)%3)))
+		},
+		"a sound signal that was sent no times": func(r record, tags string) {
+			r.save(june(10, "bank "+tags))
+			r.save(june(11, "bank 1,2 0"))
+		},
 		"an address in a merged row": func(r record, tags string) { r.save(june(10, "2001:db8::7 "+tags)) },
 		"a sound neighbour in a merged row": func(r record, tags string) {
 			r.save(june(10, "2001:db8::7 "+tags, "2001:db8::8 1,2"))

@@ -23,14 +23,12 @@ func (c *comparing) sentBy(sources []int) (sent []signals.Signal) {
 }
 
 // eachDay visits the compared days on which a source signalled, with the keys
-// in all of that day's signals and those in any. Signals without a known key add nothing.
+// in all of that day's signals and those in any.
 func (c *comparing) eachDay(own []signals.Signal, visit func(day int, held standing)) {
 	for len(own) > 0 {
 		today, held := own[0].Day, standing{always: c.known}
 		for ; len(own) > 0 && own[0].Day == today; own = own[1:] {
-			if keys := c.sets[own[0].Set]; keys != 0 {
-				held.add(keys, keys)
-			}
+			held.add(c.sets[own[0].Set], c.sets[own[0].Set])
 		}
 		if day := int(today - c.first); day >= 0 && day < c.days {
 			visit(day, held)

@@ -2,10 +2,12 @@ package watch
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/gate"
@@ -19,6 +21,9 @@ type record struct {
 	journal.Run
 	plan  *plan.Plan
 	terms gate.Terms
+	// tags has the command's names of keys, and the run's of the others.
+	tags  map[string]string
+	jumps traffic.Standing
 	// saved has only the steps that are saved, and whole has them all.
 	saved, whole *conform.Reference
 }
@@ -33,17 +38,27 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 	if err != nil {
 		return err
 	}
-	if was := w.record; was != nil && was.Plan == run.Plan && was.Saved == run.Saved {
-		was.Run = run
+	r := &record{Run: run}
+	if was := w.record; was != nil && was.Head == run.Head {
+		r.jumps = was.jumps
+	} else if r.jumps, err = standingJumps(ctx, svc, run); err != nil {
+		return err
+	}
+	if was := w.record; was != nil && was.Plan == run.Plan && was.Saved == run.Saved &&
+		maps.Equal(was.KeyTags, run.KeyTags) {
+		was.Run, was.jumps = run, r.jumps
 		return nil
 	}
-	r := &record{Run: run}
 	r.terms, err = gate.TermsOf(ctx, svc, run)
 	if err != nil {
 		return err
 	}
 	r.plan = r.terms.Plans[0]
-	names := importer.KeyNames{Plan: r.plan, Tags: w.Tags}
+	r.tags = maps.Clone(run.TagsWith(w.Tags))
+	maps.DeleteFunc(r.tags, func(tag, key string) bool { // An amendment may have dropped a key.
+		return w.Tags[tag] == "" && !slices.Contains(r.plan.KeyNames(), key)
+	})
+	names := importer.KeyNames{Plan: r.plan, Tags: r.tags}
 	r.saved, err = conform.NewReference(names, run.Saved)
 	if err != nil {
 		return err

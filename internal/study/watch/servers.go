@@ -155,22 +155,25 @@ func compareWithEachOther(answers []Answer) {
 
 func (a Answer) fit() *conform.Result { return cmp.Or(a.next, a.Result) }
 
+// at begins the words of each departure of a server.
+func at(s Server) string { return fmt.Sprintf("at %s ", s.Address) }
+
 // departuresOf words those of one server's answers. One that both transports have is said once.
 func departuresOf(udp, tcp Answer) (all []report.Departure) {
 	add := func(d report.Departure, over string) {
-		d.Message = fmt.Sprintf("at %s%s %s", udp.Address, over, d.Message)
+		d.Message = at(udp.Server) + over + d.Message
 		all = append(all, d)
 	}
 	for _, d := range tcp.Departures {
 		if slices.Contains(udp.Departures, d) || udp.Truncated && tcp.Up {
 			add(d, "")
 		} else {
-			add(d, " over TCP")
+			add(d, "over TCP ")
 		}
 	}
 	for _, d := range udp.Departures {
 		if !slices.Contains(tcp.Departures, d) {
-			add(d, " over UDP")
+			add(d, "over UDP ")
 		}
 	}
 	return all

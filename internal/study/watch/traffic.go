@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ type Owner struct {
 func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	found, err := w.Traffic.Jumps(ctx, traffic.Zone{
 		Changes: w.record.changes(), TTL: w.record.plan.States()[w.record.phase(round.At)].TTL,
-		Signers: signersOf(round.Answers), Now: round.At.Unix(),
+		Signers: w.record.signers(round), Now: round.At.Unix(), Standing: w.record.jumps,
 	})
 	if err != nil {
 		return err
@@ -90,13 +91,36 @@ func (t *Traffic) departures() []report.Departure {
 		display.Count(t.UsersAllowed))}}
 }
 
-// signersOf returns the tags of the keys that sign at the servers which have the right ones.
-func signersOf(answers []Answer) (tags []uint16) {
-	for _, a := range answers {
+// signers returns the tags of the keys that sign at the servers which have the right ones, or else in the record.
+// It is nil if neither tells them all.
+func (r *record) signers(round *Round) (tags []uint16) {
+	for _, a := range round.Answers {
 		for _, name := range a.Signers {
 			if a.HasPlannedKeys() && !slices.Contains(a.Revoked, name) && !slices.Contains(tags, a.Tags[name]) {
 				tags = append(tags, a.Tags[name])
 			}
+		}
+	}
+	if tags != nil {
+		return tags
+	}
+	state := r.plan.States()[r.phase(round.At)]
+	for _, name := range state.Signers {
+		var own []uint16
+		if key := r.plan.Keys[name]; key.Real() {
+			own = append(own, key.Tag())
+		}
+		for tag, named := range r.tags {
+			if number, err := strconv.ParseUint(tag, 10, 16); err == nil && named == name {
+				own = append(own, uint16(number))
+			}
+		}
+		switch {
+		case slices.Contains(state.Revoked, name):
+		case own == nil:
+			return nil
+		default:
+			tags = append(tags, own...)
 		}
 	}
 	return tags

@@ -97,6 +97,7 @@ func (w *Watcher) Look(ctx context.Context) (*Round, error) {
 		return nil, err
 	}
 	round.addAnswers(answers)
+	round.doubtUnasked(r.Watch)
 	if w.Traffic != nil {
 		err = w.lookAtTraffic(ctx, round)
 	}

@@ -1,0 +1,13 @@
+# Each objection had a margin of its own
+
+Found by: a tester of decisions, with scripts on the real program.
+
+**How it showed.** `revoke` needed no reason after two changes of users in one amendment, after added users or a client's lost users and then a lagging log, on another date than planned, or after a later deadline for a stolen key. The other order needed one.
+
+**Cause.** Five separate tests, each of which took the others' changes as given.
+
+**Fix.** [One margin](../one-margin.md), under log format 8.
+
+**Test.** `TestEasierTermsBeforeBadNewsNeedAReasonIfTheyDoAfterIt`, `TestEveryObjectionHasTheOneMargin`, `TestLacksAndJumpsAreWeighedOnTheStepsRealDate`, `TestAStolenKeyIsHeldToEveryEnd` and `TestAReasonAnswersForAddedUsersOnlyIfTheGoNeededThem`.
+
+**Cost.** Added users that a `go` needs no longer get an entry of the kind `turn`. The report lists the amendment all the same.

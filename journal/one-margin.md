@@ -1,0 +1,25 @@
+# The gate's one margin
+
+**Problem.** Added users, lost users, earlier limits and the end each had a test of their own, and each took the others' changes as given. Lags went by the reports' margin, and jumps by `users_failing`. Six cases passed an irreversible step without a reason by combining two of those.
+
+**Decision.** `gate.Terms` holds every plan and the stakes (each resolver's most users, and by seed how many users there are above the fewest). One function turns those and the sealed reports into a `Margin`. A `go` that is below zero on it is `Thin`, and the reviewers of logs and jumps are handed the same number. The terms count until a step's reason has answered `Thin`. Any reason used to end the lost users.
+
+| Option | Outcome |
+|---|---|
+| Rehearse a branch on the strictest terms | Exact, but a second forecast after nearly every update, and a write for each reader. Not built. |
+| Arithmetic on the reports, and on the verdicts of those who lost users | Chosen. It needs no simulation. |
+| Also hold the margins of earlier planned dates | Not built: one early `go` with a thin margin would make a lag of any lack for two years. |
+
+**What follows from it.** Since the margin weighs users, newcomers and the end by itself, an amendment that mixes them with new dates or newer evidence need not be a turn. Nor need one that is sent while reports are awaited.
+
+**Counts from captures.** One that replaces another adds no users and loses none. Newcomers' counts do count as added, less what the others lose to them. Counting those only at their latest would let a capture of other sources pad the total.
+
+**Bounds that err to the safe side.**
+- Exposure is known only where a phase ends, so an earlier end counts with the worse of the two around it.
+- If a cause was excepted later, everybody who fails or is unknown in the phase counts.
+
+**Where the order still matters.** A saved lag outlasts any amendment, since only evidence lifts it. So a lag that was saved under a date with a thin margin stays when the step moves to a better date, while in the other order there is none. The seeded test therefore moves the step into a thinner margin and between equal ones, and not out of one.
+
+**A wrong guess.** The first version of that test passed because its rows lacked `software`, so that every phase was `undecided`. It now counts how many records were open, turned and lagged.
+
+**Cost.** Where stated users have fallen and somebody fails, the gate always reads those phases' verdicts. A step on another date compares the logs again if that date leaves less margin. `observe` and `watch` know the earlier plans but not the earlier counts, so the gate can find a lag that they did not.
