@@ -93,7 +93,8 @@ func (b *runRecord) earlyEvidence(c Command) (early objection) {
 // the step before it still is.
 func (b *runRecord) isDrill(c Command) bool {
 	before := b.savedStep(b.Phases[b.Saved].Step)
-	return IsAhead(c.Step.PerformedAt, c.At) && (!c.dryRun && c.Format < formatOwnClocks || IsAhead(before.PerformedAt, c.At))
+	alone := !c.dryRun && c.Format < formatOwnClocks
+	return IsAhead(c.Step.PerformedAt, c.At) && (alone || IsAhead(before.PerformedAt, c.At))
 }
 
 // Evidence names one resolver's observation.

@@ -109,7 +109,8 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 		if onDate := c.Step.FoundOnDate.Review; len(onDate.Days) > 0 {
 			all.add(b.lagOnDate(c, onDate))
 		}
-		if onDate := b.departures(c.Step.FoundOnDate.Review); c.Format >= formatOneMargin && len(onDate) > len(departures) {
+		onDate := b.departures(c.Step.FoundOnDate.Review)
+		if c.Format >= formatOneMargin && len(onDate) > len(departures) {
 			all.add(objection{text: onDate.String(), dated: true})
 		}
 	}

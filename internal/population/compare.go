@@ -43,7 +43,7 @@ type Difference struct {
 	lastObserved *int64
 	// backdated is set if a row's date, which was only that of its files, gave way to that of an earlier look.
 	backdated bool
-	// renewed is set if some who are Altered have newer evidence, and backfilled if any differ by more than that and labels.
+	// renewed and backfilled are those of Renews and Backfills, among the Altered.
 	renewed, backfilled bool
 }
 

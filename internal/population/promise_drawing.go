@@ -174,7 +174,7 @@ func (p *drawnPromise) install(b *Behaviour) (first int64) {
 	return first
 }
 
-// seenInPlace returns the keys that a resolver was last seen to trust, and that no restart or install will take from it.
+// seenInPlace returns the keys that a resolver was last seen to trust, and that no restart or install takes from it.
 // A promise of those has been kept, even if its date is yet to come.
 func seenInPlace(b *Behaviour) keyset.Keys {
 	if !b.Observed {

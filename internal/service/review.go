@@ -43,7 +43,9 @@ func (l *Local) weighed(ctx context.Context, run, judged journal.Run) (Reviewed,
 }
 
 // reviewed has some reviewers read a run from a service.
-func (l *Local) reviewed(ctx context.Context, from Service, of Reviewed, reviewers ...Reviewer) (journal.Review, error) {
+func (l *Local) reviewed(
+	ctx context.Context, from Service, of Reviewed, reviewers ...Reviewer,
+) (journal.Review, error) {
 	if !hasFindings(of.Run) {
 		return journal.Review{}, nil
 	}

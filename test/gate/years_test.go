@@ -105,7 +105,7 @@ func (o *operator) writeRoot(day int) {
 	if low, high := o.keys[0].KeyTag(), o.keys[1].KeyTag(); day > 51 {
 		label = fmt.Sprintf("_ta-%04x-%04x", min(low, high), max(low, high))
 	}
-	var busy []capturetest.Packet // No two captures have the same volumes.
+	var busy []capturetest.Packet          // No two captures have the same volumes.
 	for i := range 6 + min(day, 300)/100 { // One that is first seen after the switch is unknown until then.
 		at, source := date(day).Add(time.Duration(i*i)*731*time.Second), fmt.Sprint("198.51.100.", 1+i)
 		fetch := capturetest.Fetch(at, source)

@@ -8,7 +8,8 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// Nothing uses a line's count unless it is zero, but a second tag can stand in its place: "19036,20326" without quotes in CSV.
+// Nothing uses a line's count unless it is zero, but a second tag can stand in its place:
+// "19036,20326" without quotes in CSV.
 
 // A doubtfulCount is the first line of a file on which some number follows tags that it could be one of.
 type doubtfulCount struct {

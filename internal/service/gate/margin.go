@@ -124,7 +124,8 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 		return err
 	}
 	is := w.Plans[0]
-	isCut := phase == len(is.Steps) && slices.ContainsFunc(w.Plans, func(was *plan.Plan) bool { return was.End > is.End })
+	endedLater := func(was *plan.Plan) bool { return was.End > is.End }
+	isCut := phase == len(is.Steps) && slices.ContainsFunc(w.Plans, endedLater)
 	lost, err := w.losses.of(ctx, phase, shown, isCut)
 	if err != nil {
 		return err

@@ -66,19 +66,7 @@ func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {
 		last = today
 	}
 	c.eachDay(sent, func(day int, signalled standing) {
-		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
-		own, behind := allowed.always, standing{always: ^keyset.Keys(0)}
-		allowOthers(&behind, heard, day)
-		allowed.add(behind.always, behind.ever)
-		// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
-		shown := signalled.always & signalled.ever
-		// Yet a key that no client holds is the cache's own, and a client that lacks it explains the signals without it.
-		shown |= signalled.ever &^ behind.always &^ behind.ever
-		lacking := allowed.always &^ shown
-		if l.sendsSignals() { // Whatever its clients lack, some signal must have its own keys.
-			lacking |= own &^ signalled.ever
-		}
-		holding := signalled.ever & c.known &^ allowed.ever
+		shown, lacking, holding := c.hold(l, heard, day, signalled)
 		if l.sendsSignals() {
 			unnamed := c.unnamed &^ signalled.ever // A later command may name those keys.
 			hear(lack{day, lacking | unnamed | c.owed(l, day)&^shown})
@@ -99,4 +87,19 @@ func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {
 		found.Holds = append([]string{}, c.timeline.Names(holds)...)
 		t.contradictions = append(t.contradictions, found)
 	}
+}
+
+// hold sets one day's signals of an address against what its resolver and those behind it may signal.
+func (c *comparing) hold(l sender, heard []stretch, day int, signalled standing) (shown, lacking, holding keyset.Keys) {
+	own := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
+	behind := standing{always: ^keyset.Keys(0)}
+	allowOthers(&behind, heard, day)
+	// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
+	// Yet a key that no client holds is the cache's own, and a client that lacks it explains the signals without it.
+	shown = signalled.ever & (signalled.always | ^(behind.always | behind.ever))
+	lacking = own.always & behind.always &^ shown
+	if l.sendsSignals() { // Whatever its clients lack, some signal must have its own keys.
+		lacking |= own.always &^ signalled.ever
+	}
+	return shown, lacking, signalled.ever & c.known &^ (own.ever | behind.ever)
 }

@@ -179,7 +179,9 @@ func TestEasierTermsBeforeBadNewsNeedAReasonIfTheyDoAfterIt(t *testing.T) {
 
 func TestEveryObjectionHasTheOneMargin(t *testing.T) {
 	const thin, lag, jump = "may be a go only because", "lag the forecast", "have jumped"
-	bank := func(users int) string { return fmt.Sprintf("%s,%d,bind,,,,,\nisp,%d,bind,,,,,\n", bankAt, users, 10_000-users) }
+	bank := func(users int) string {
+		return fmt.Sprintf("%s,%d,bind,,,,,\nisp,%d,bind,,,,,\n", bankAt, users, 10_000-users)
+	}
 	behind := cafeAt + ",0,bind,,,,,\nhomes,900,dnsmasq,,K1 K2," + cafeAt + ",,\nisp,9100,bind,,,,,\n"
 	failing := shopAt + ",70,unbound,manual,,,,\n"
 	stale := cafeAt + ",5000,bind,,,,,\nisp,5000,bind,,,,,\nold,1,unbound,manual,," + cafeAt + ",,\n"

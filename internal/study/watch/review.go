@@ -92,7 +92,9 @@ func reviewKept(
 		return err
 	}
 	senders, err := sendersOf(ctx, svc, run, of.Falls, slices.Collect(maps.Keys(names)))
-	unforeseen := sync.OnceValues(func() (map[string]*records.Sender, error) { return withoutFailing(ctx, run, senders) })
+	unforeseen := sync.OnceValues(func() (map[string]*records.Sender, error) {
+		return withoutFailing(ctx, run, senders)
+	})
 	r := record{Run: of.Run}
 	review.Jumps = map[string][]report.Departure{}
 	for i := 0; err == nil && i < len(looks); i++ {

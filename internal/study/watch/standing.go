@@ -48,7 +48,8 @@ func (r *Round) doubtUnasked(saved report.Watch) {
 		for _, d := range was.Departures {
 			isIts := func(a Answer) bool { return a.Site == was.Site && strings.HasPrefix(d.Message, at(a.Server)) }
 			i := r.Looks.Of(was.Site)
-			if i >= 0 && d.Shows == "" && strings.HasPrefix(d.Message, "at ") && !slices.ContainsFunc(r.Answers, isIts) {
+			namesServer := strings.HasPrefix(d.Message, "at ")
+			if i >= 0 && d.Shows == "" && namesServer && !slices.ContainsFunc(r.Answers, isIts) {
 				r.Looks[i].Unsure = true
 				r.notef("The saved departure of %s stands until its own server is asked: %s.", was.Subject(), d.Message)
 			}

@@ -62,7 +62,9 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if err := w.lookUp(found.Jumps, round); err != nil {
 		return err
 	}
-	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources), UsersAllowed: w.record.usersAllowed()}
+	t := &Traffic{
+		Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources), UsersAllowed: w.record.usersAllowed(),
+	}
 	w.record.weigh(t, found.Jumps, w.known.byName)
 	if round.At.Unix()-found.Until > traffic.StaleAfter {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))

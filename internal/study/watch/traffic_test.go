@@ -173,7 +173,7 @@ func TestOneServersCapturesAreNoNewsOfAnother(t *testing.T) {
 		for gap, jumps := range map[int64]bool{60: true, 4 * hour: false} {
 			f := watchingTraffic(t)
 			var packets []capturetest.Packet
-			for at := int64(6 * hour); at > 0; at -= gap {
+			for at := 6 * hour; at > 0; at -= gap {
 				// Over IPv6 they go to another server.
 				packets = slices.Insert(packets, 0, capturetest.Fetch(f.time(switchAt+at-slow), "2001:db9::1"))
 			}
