@@ -14,7 +14,7 @@ import (
 
 // setForAll returns what the user says of a field in every row, unless they say more about this one.
 func (im *inventoryImport) setForAll(row *hostRow, field string) string {
-	if im.Table[row.id][field] != "" {
+	if im.listed(row.id)[field] != "" {
 		return ""
 	}
 	return row.given[field]
@@ -23,7 +23,7 @@ func (im *inventoryImport) setForAll(row *hostRow, field string) string {
 // disprove withdraws the word that all hosts follow RFC 5011, or may do so, from one whose own files show otherwise.
 func (im *inventoryImport) disprove(row *hostRow) {
 	for _, field := range []string{"updates", "candidates"} {
-		if said := im.setForAll(row, field); said != "" && !isFixed(said) && im.Table[row.id]["updates"] == "" {
+		if said := im.setForAll(row, field); said != "" && !isFixed(said) && im.listed(row.id)["updates"] == "" {
 			row.contradict(field)
 		}
 	}

@@ -80,7 +80,7 @@ func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (row
 			row.id = id + "/" + r.Software
 			row.given = im.givenForMachine(id)
 			row.given["users"] = "0"
-			maps.Copy(row.given, im.Table[row.id])
+			maps.Copy(row.given, im.listed(row.id))
 			rows[i-1].next = row.id
 			delete(rows[i-1].given, "upstream")
 		}
@@ -105,7 +105,7 @@ func (im *inventoryImport) givenForMachine(id string) Cells {
 	given := Cells{}
 	maps.Copy(given, im.Fields)
 	for _, field := range machineFields {
-		if value := im.Table[id][field]; value != "" {
+		if value := im.listed(id)[field]; value != "" {
 			given[field] = value
 		}
 	}

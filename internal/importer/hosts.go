@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/report"
 )
 
@@ -36,8 +37,15 @@ func HostNamed(argument string) Host {
 	return Host{withoutExtension(name), argument}
 }
 
+// extensions are those of resolvers' files. Any other ending is part of an address or a host name.
+var extensions = strings.Fields(`.anchor .anchors .bind .cfg .conf .config .ds .dnskey .key .keys .lua .mkeys .out
+	.positive .state .status .toml .txt .yaml .yml`)
+
 func withoutExtension(name string) string {
-	return cmp.Or(strings.TrimSuffix(name, filepath.Ext(name)), name)
+	if extension := filepath.Ext(name); slices.Contains(extensions, strings.ToLower(extension)) {
+		return cmp.Or(strings.TrimSuffix(name, extension), name)
+	}
+	return name
 }
 
 // HostsIn returns one host for each folder or file in a folder. It passes over hidden ones, and refuses a link.
@@ -125,9 +133,10 @@ func pathsOf(hosts []Host) func(path string) bool {
 }
 
 func checkIDs(hosts []Host) error {
-	paths := make(map[string]string, len(hosts))
+	paths := make(map[population.Name]string, len(hosts))
 	for _, h := range hosts {
-		if other, taken := paths[h.ID]; taken {
+		name := population.NameOf(h.ID)
+		if other, taken := paths[name]; taken {
 			fix := "give it another with ID=FILE"
 			if filepath.Dir(other) == filepath.Dir(h.Path) {
 				fix += ", or name their folder to read both as one resolver"
@@ -135,10 +144,10 @@ func checkIDs(hosts []Host) error {
 			return fault.BadInputf("its id would be %s, like that of %s", input.Quote(h.ID), other).At(h.Path, 0).
 				WithFix("%s", fix)
 		}
-		if err := checkNotFormula(h.ID); err != nil {
+		if err := cmp.Or(checkNotFormula(h.ID), population.CheckID(h.ID)); err != nil {
 			return err.At(h.Path, 0).WithFix("give it another id with ID=FILE")
 		}
-		paths[h.ID] = h.Path
+		paths[name] = h.Path
 	}
 	return nil
 }

@@ -54,6 +54,8 @@ type inventoryImport struct {
 	Inventory
 	// states has one element for each phase of the plan, if there is one.
 	states []plan.State
+	// spellings has the ids of Table.
+	spellings map[population.Name]string
 }
 
 func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
@@ -80,6 +82,10 @@ func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
 		}
 	}
 	im := &inventoryImport{InventoryOptions: options, Inventory: Inventory{Notes: []string{}}}
+	im.spellings = make(map[population.Name]string, len(options.Table))
+	for id := range options.Table {
+		im.spellings[population.NameOf(id)] = id
+	}
 	if options.Plan != nil {
 		im.states = options.Plan.States()
 	}
@@ -108,11 +114,22 @@ func recordList(records []string) string {
 	return "[" + strings.Join(records, ", ") + "]"
 }
 
+// inTable returns an id as the table spells it, or "".
+func (im *inventoryImport) inTable(id string) string {
+	if len(im.spellings) == 0 {
+		return ""
+	}
+	return im.spellings[population.NameOf(id)]
+}
+
+// listed returns the table's row for an id, or nil.
+func (im *inventoryImport) listed(id string) map[string]string { return im.Table[im.inTable(id)] }
+
 // given returns a copy of what the user says about one id.
 func (im *inventoryImport) given(id string) Cells {
 	given := Cells{}
 	maps.Copy(given, im.Fields)
-	maps.Copy(given, im.Table[id])
+	maps.Copy(given, im.listed(id))
 	return given
 }
 
@@ -168,7 +185,7 @@ func splitNames(cell string) []string {
 func (im *inventoryImport) noteUsers() {
 	without, unused := 0, maps.Clone(im.Table)
 	for _, row := range im.Rows {
-		delete(unused, row.ID)
+		delete(unused, im.inTable(row.ID))
 		if row.Cell("users") == "" {
 			without++
 		}

@@ -85,13 +85,13 @@ func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int
 		streaks = im.appendStreaks(streaks[:0], log.Of(i))
 		key = appendStreakKey(key[:0], streaks)
 		cells := shared[string(key)]
-		if listed := im.Table[source] != nil; listed || cells == nil {
+		if listed := im.listed(source) != nil; listed || cells == nil {
 			given := im.given(source)
 			if err := checkGivenForSource(source, given); err != nil {
 				return nil, err
 			}
 			cells = im.sourceCells(streaks, given)
-			if given["software"] != "" && im.Table[source]["software"] == "" {
+			if given["software"] != "" && im.listed(source)["software"] == "" {
 				cells.assume("software")
 			}
 			if !listed {

@@ -2,6 +2,7 @@ package population
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -117,8 +118,7 @@ func (r *reader) readAll() error {
 			return err
 		}
 	}
-	r.joinGroups()
-	return nil
+	return r.joinGroups()
 }
 
 func (r *reader) read(source Source) error {
@@ -202,7 +202,7 @@ func (r *reader) packRows() error {
 		}
 		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, r.checkSources(rows)); err != nil {
 		return err
 	}
 	chunks := store.Cut(rows, (*inventory.Row).Key)

@@ -98,9 +98,6 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 	if err := v.matchSignals(ctx); err != nil {
 		return nil, nil, err
 	}
-	if err := v.matchRetractions(ctx); err != nil {
-		return nil, nil, err
-	}
 	if err := v.checkNewGroups(); err != nil {
 		return nil, nil, err
 	}

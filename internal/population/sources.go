@@ -18,8 +18,8 @@ func PrefixOf(address netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(address, 64).Masked()
 }
 
-// Sources matches the names under which the root has seen resolvers to those of a roster. A source is the resolver
-// that has its name in any spelling, or else the one that has its prefix. It is safe for concurrent use.
+// Sources matches the names under which the root has seen resolvers to those of a roster. A source is each resolver
+// that has its name in any spelling, or else each that has its prefix. It is safe for concurrent use.
 type Sources struct {
 	roster *Roster
 	names  []string
@@ -57,8 +57,8 @@ func (s *Sources) Append(sources []int, id []byte) []int {
 		sources = append(sources, source)
 	}
 	if bytes.IndexByte(id, '/') >= 0 {
-		if prefix, err := netip.ParsePrefix(string(id)); err == nil {
-			sources = append(sources, s.inPrefix()[prefix.Masked()]...)
+		if prefix := PrefixIn(string(id)); prefix.IsValid() {
+			sources = append(sources, s.inPrefix()[prefix]...)
 		}
 	}
 	return sources

@@ -7,61 +7,22 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"unicode"
+	"sync"
 
-	"golang.org/x/net/idna"
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// PlainID returns the spelling that all ways to write one address, prefix, host name or accented name share.
-func PlainID(id string) string {
-	id = norm.NFC.String(id)
-	if last := len(id) - 1; last > 0 && id[0] == '[' && id[last] == ']' {
-		if address, err := netip.ParseAddr(id[1:last]); err == nil {
-			return address.Unmap().String()
-		}
-	}
-	if strings.Contains(id, "/") {
-		if prefix, err := netip.ParsePrefix(id); err == nil {
-			return prefix.String() // A host's bits stay, since they may tell two hosts of one network apart.
-		}
-	}
-	if strings.Contains(id, ":") {
-		address, err := netip.ParseAddr(id)
-		if plain := address.Unmap().AppendTo(make([]byte, 0, 64)); err == nil && string(plain) != id {
-			return string(plain)
-		}
-	} else if strings.Contains(id, ".") {
-		return plainHostName(strings.ToLower(strings.TrimSuffix(id, ".")))
-	}
-	return id
-}
-
-// hostNames maps as a lookup does (UTS 46), but lets labels such as _dns pass.
-var hostNames = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
-
-func plainHostName(name string) string {
-	if !strings.Contains(name, "xn--") && !strings.ContainsFunc(name, isBeyondASCII) {
-		return name
-	}
-	if mapped, err := hostNames.ToUnicode(name); err == nil {
-		return mapped
-	}
-	return name
-}
-
-func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII }
-
 // joinGroups gives one name to the groups of rows whose names differ only in their Unicode form: that of a stored or a
-// generated group, or else the composed one.
-func (r *reader) joinGroups() {
+// generated group, or else the composed one. It refuses a generated group that repeats another in that way.
+func (r *reader) joinGroups() error {
 	spellings, renamed := map[string]string{}, map[string]string{}
 	for name := range r.gathered.Counts {
 		composed := norm.NFC.String(name)
@@ -70,9 +31,19 @@ func (r *reader) joinGroups() {
 		}
 		spellings[composed] = name
 	}
-	for _, name := range slices.Concat(r.storedGroups, slices.Sorted(maps.Keys(r.groups))) {
-		spellings[norm.NFC.String(name)] = name
+	named := map[string]string{}
+	for _, name := range r.storedGroups {
+		named[norm.NFC.String(name)] = name
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.groups)) {
+		_, isStored := slices.BinarySearch(r.storedGroups, name)
+		if _, taken := named[norm.NFC.String(name)]; taken && !isStored {
+			return fault.BadInputf("there is already a group %s, in another Unicode form", input.Quote(name)).
+				At(r.groups[name].file, r.groups[name].line).WithFix("rename this one, or leave it out")
+		}
+		named[norm.NFC.String(name)] = name
+	}
+	maps.Copy(spellings, named)
 	for name := range r.gathered.Counts {
 		_, isStored := slices.BinarySearch(r.storedGroups, name)
 		if to := spellings[norm.NFC.String(name)]; to != name && !isStored {
@@ -80,7 +51,7 @@ func (r *reader) joinGroups() {
 		}
 	}
 	if len(renamed) == 0 {
-		return
+		return nil
 	}
 	for name, to := range renamed {
 		r.gathered.Counts[to] += r.gathered.Counts[name]
@@ -91,72 +62,192 @@ func (r *reader) joinGroups() {
 			rows[i].Group = cmp.Or(renamed[rows[i].Group], rows[i].Group)
 		}
 	}
+	return nil
 }
 
-// matchSignals gives each dated signal the id of the resolver that its source is. It refuses one that fits two, since
-// the other would not hear of it.
+// An addressBook lists, in order, those of a roster's ids that a source's plain name is not enough to find.
+type addressBook struct {
+	bySource map[string][]string
+	byPrefix map[netip.Prefix][]string
+}
+
+func (r *Roster) addressBook(ctx context.Context) (addressBook, error) {
+	book := addressBook{map[string][]string{}, map[netip.Prefix][]string{}}
+	var mutex sync.Mutex
+	err := r.eachID(ctx, func(_ *Shard, _ int, text []byte) {
+		id := string(text)
+		source, prefix := PlainID(id), PrefixIn(id)
+		if source == id && !prefix.IsValid() {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if source != id {
+			book.bySource[source] = append(book.bySource[source], id)
+		}
+		if prefix.IsValid() {
+			book.byPrefix[prefix] = append(book.byPrefix[prefix], id)
+		}
+	})
+	for _, ids := range book.bySource {
+		slices.Sort(ids)
+	}
+	for _, ids := range book.byPrefix {
+		slices.Sort(ids)
+	}
+	return book, err
+}
+
+// rowsOf returns the ids of all the resolvers that an id's source is.
+func (b addressBook) rowsOf(known *finder, id string) ([]string, error) {
+	source := PlainID(id)
+	_, found, err := known.find(source)
+	if found {
+		return append([]string{source}, b.bySource[source]...), err
+	}
+	return b.bySource[source], err
+}
+
+// around returns the ids of the prefix within which an id's address lies.
+func (b addressBook) around(id string) []string {
+	if len(b.byPrefix) == 0 {
+		return nil
+	}
+	address, err := netip.ParseAddr(PlainID(id))
+	if err != nil {
+		return nil
+	}
+	return b.byPrefix[PrefixOf(address)]
+}
+
+// matchSignals hands each dated signal to all the resolvers that its source is, or else to its prefix.
 func (v *reviser) matchSignals(ctx context.Context) error {
-	known, strangers := finder{roster: v.from, listed: true}, map[string][]*inventory.Row{}
+	if !slices.ContainsFunc(v.news, func(r inventory.Row) bool { return r.HasDatedSignal() }) {
+		return nil
+	}
+	book, err := v.from.addressBook(ctx)
+	if err != nil || len(book.bySource)+len(book.byPrefix) == 0 && !slices.ContainsFunc(v.news, isRespelt) {
+		return err
+	}
+	known, records, moved := finder{roster: v.from, listed: true}, recordReader{roster: v.from}, false
+	var copies []inventory.Row
 	for i := range v.news {
 		r := &v.news[i]
-		if !r.IsDatedSignal() {
+		if !r.HasDatedSignal() {
 			continue
 		}
-		if _, found, err := known.find(r.ID); err != nil {
+		ids, err := book.rowsOf(&known, r.ID)
+		if err != nil {
 			return err
-		} else if !found {
-			strangers[PlainID(r.ID)] = append(strangers[PlainID(r.ID)], r)
 		}
-	}
-	names, matched := slices.Collect(maps.Keys(strangers)), false
-	isTaken := make([]bool, len(names))
-	var refusal error
-	err := v.from.Sources(ctx, names, nil).Each(ctx, func(source int, listing *Shard, i int) {
-		id := string(listing.AppendID(nil, i))
-		for _, r := range strangers[names[source]] {
-			if r.Given&(1<<value.Users) == 0 || PlainID(id) == names[source] { // A prefix keeps its users.
-				if isTaken[source] && r.ID != id && refusal == nil {
-					refusal = fault.BadInputf("the signal of %s fits both %s and %s", input.Quote(names[source]),
-						input.Quote(min(r.ID, id)), input.Quote(max(r.ID, id))).
-						At(v.files[r.File], int(r.Line)).WithFix("give it the id of the resolver that sent it")
-				}
-				r.ID, matched = id, true
+		if r.IsDatedSignal() {
+			was := r.ID
+			if err := v.address(r, ids, book.around(r.ID), &records); err != nil {
+				return err
+			}
+			moved = moved || r.ID != was
+		}
+		for _, id := range ids {
+			if id == r.ID {
+				continue
+			}
+			if seen := r.SignalFor(id); !v.retracts(r) || records.canRetract(id, &seen) {
+				copies = append(copies, seen)
 			}
 		}
-		isTaken[source] = true
-	})
-	if matched {
+	}
+	if moved || len(copies) > 0 {
+		v.news = append(v.news, copies...)
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
-	return cmp.Or(err, refusal)
+	return records.err
 }
 
-// matchRetractions gives a retracted signal the id of its prefix, if it went there before its address had a row.
-func (v *reviser) matchRetractions(ctx context.Context) error {
-	signals := map[string][]*inventory.Row{}
-	for i := range v.news {
-		if r := &v.news[i]; v.retracts(r) && r.IsDatedSignal() && r.Given&(1<<value.Users) == 0 {
-			signals[r.ID] = append(signals[r.ID], r)
+func isRespelt(r inventory.Row) bool { return PlainID(r.ID) != r.ID }
+
+// address gives a signal's row the id of the one resolver that takes all its fields, such as the users. It refuses one
+// that fits two prefixes. A retraction goes to the prefix if the signal went there before its address had a row.
+func (v *reviser) address(r *inventory.Row, own, prefixes []string, records *recordReader) error {
+	if len(own) > 0 && !slices.Contains(own, r.ID) {
+		name := NameOf(r.ID)
+		r.ID = own[max(slices.IndexFunc(own, func(id string) bool { return NameOf(id) == name }), 0)]
+	}
+	switch {
+	case len(prefixes) == 0 || r.Given&(1<<value.Users) != 0: // A prefix keeps its users.
+	case len(own) == 0 && len(prefixes) > 1:
+		return fault.BadInputf("the signal of %s fits both %s and %s", input.Quote(r.ID), input.Quote(prefixes[0]),
+			input.Quote(prefixes[1])).
+			At(v.files[r.File], int(r.Line)).WithFix("give it the id of the resolver that sent it")
+	case len(own) == 0:
+		r.ID = prefixes[0]
+	case v.retracts(r) && !records.canRetract(r.ID, r):
+		if i := slices.IndexFunc(prefixes, func(id string) bool { return records.canRetract(id, r) }); i >= 0 {
+			r.ID = prefixes[i]
 		}
 	}
-	names := slices.Sorted(maps.Keys(signals))
-	prefixes := make([]string, len(names))
-	hasNoRow := func([]byte) (int, bool) { return 0, false }
-	err := v.from.Sources(ctx, names, hasNoRow).Each(ctx, func(source int, listing *Shard, i int) {
-		prefixes[source] = string(listing.AppendID(nil, i))
-	})
-	own, shared := recordReader{roster: v.from}, recordReader{roster: v.from}
-	for i, prefix := range prefixes {
-		for _, r := range signals[names[i]] {
-			if prefix != "" && !own.canRetract(r.ID, r) && shared.canRetract(prefix, r) {
-				r.ID = prefix
+	return nil
+}
+
+// shareSignals gives the resolvers of one source each other's signals, which an earlier release may have kept apart.
+func (r *Roster) shareSignals(ctx context.Context, carried map[string]facts.Set) error {
+	book, err := r.addressBook(ctx)
+	if err != nil {
+		return err
+	}
+	known := finder{roster: r, listed: true}
+	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
+		ids, err := book.rowsOf(&known, source)
+		if err != nil {
+			return err
+		}
+		var all facts.Set
+		for _, id := range ids {
+			all = all.WithSignalsOf(carried[id])
+		}
+		for i := 0; i < len(ids) && len(all) > 0; i++ {
+			carried[ids[i]] = carried[ids[i]].WithSignalsOf(all)
+		}
+	}
+	return nil
+}
+
+// checkSources refuses a signal's row if another file has its source under another id, which would not hear of it.
+// It also refuses a new id that cannot be read. The rows are sorted.
+func (r *reader) checkSources(rows []inventory.Row) error {
+	respelt := make([][]*inventory.Row, (len(rows)+ShardSize-1)/ShardSize)
+	err := parallel.Try(len(respelt), func(shard int) error {
+		for i := shard * ShardSize; i < min((shard+1)*ShardSize, len(rows)); i++ {
+			row := &rows[i]
+			if err := CheckID(row.ID); err != nil && r.files[row.File] != storedName {
+				return err.At(r.files[row.File], int(row.Line))
+			}
+			if isRespelt(*row) {
+				respelt[shard] = append(respelt[shard], row)
 			}
 		}
+		return nil
+	})
+	if err != nil || len(r.files) == 1 {
+		return err
 	}
-	if len(signals) > 0 {
-		slices.SortStableFunc(v.news, inventory.Compare)
+	bySource := map[string][]*inventory.Row{}
+	for _, row := range slices.Concat(respelt...) {
+		source := PlainID(row.ID)
+		if plain := rowsWithin(rows, store.Range{From: source, To: source + "\x00"}); bySource[source] == nil {
+			for i := range plain {
+				bySource[source] = append(bySource[source], &plain[i])
+			}
+		}
+		for _, other := range bySource[source] {
+			if other.File != row.File && (other.HasDatedSignal() || row.HasDatedSignal()) {
+				return fault.BadInputf("%s and %s are one source", input.Quote(row.ID), input.Quote(other.ID)).
+					At(r.files[row.File], int(row.Line)).
+					WithFix("register the resolvers first, and add the signals with `rollcall amend --update`")
+			}
+		}
+		bySource[source] = append(bySource[source], row)
 	}
-	return cmp.Or(err, own.err, shared.err)
+	return nil
 }
 
 // A recordReader keeps a chunk open for as long as it is asked about ids in order.
@@ -191,12 +282,16 @@ func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
 	return refusal == nil
 }
 
-// checkSpellings refuses a newcomer that is a known resolver in another spelling, whose facts it would take away.
+// checkSpellings refuses a newcomer that cannot be read, or is a known resolver in another spelling.
 // One that is carried over is no newcomer, even if its release knew fewer spellings.
 func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 	var newcomers []string
 	for _, c := range changes {
 		if _, isCarried := v.carried[c.ID]; c.Added && !isCarried {
+			if err := CheckID(c.ID); err != nil {
+				row := rowsWithin(v.news, store.Range{From: c.ID})[0]
+				return err.At(v.files[row.File], int(row.Line))
+			}
 			newcomers = append(newcomers, c.ID)
 		}
 	}
@@ -212,15 +307,21 @@ func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 // respelled finds the first of some ids that the roster has only in another spelling. It overwrites the list.
 func (r *Roster) respelled(ctx context.Context, ids []string) (id, spelling string, _ error) {
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.ContainsFunc(id, hasSpellings) })
-	first := len(ids)
-	err := r.Sources(ctx, ids, nil).Each(ctx, func(source int, listing *Shard, i int) {
-		// Any row but a signal may give an address within a prefix a row of its own.
-		if own := string(listing.AppendID(nil, i)); source < first && PlainID(own) == PlainID(ids[source]) {
-			first = source
-			id, spelling = ids[source], own
+	if len(ids) == 0 {
+		return "", "", nil
+	}
+	book, err := r.addressBook(ctx)
+	known := finder{roster: r, listed: true}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var rows []string
+		rows, err = book.rowsOf(&known, ids[i])
+		for _, own := range rows {
+			if NameOf(own) == NameOf(ids[i]) {
+				return ids[i], own, nil
+			}
 		}
-	})
-	return id, spelling, err
+	}
+	return "", "", err
 }
 
 func hasSpellings(r rune) bool { return r == '.' || r == ':' || isBeyondASCII(r) }

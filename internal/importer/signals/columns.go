@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"halvard.example/rollcall/internal/population"
 )
 
 // anyLineEnd is bufio.ScanLines for lines that may also end in a carriage return alone.
@@ -94,7 +96,7 @@ func mayBeSignal(line string) bool {
 	words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`,;|"`, c) })
 	numbered := false
 	for i, word := range words {
-		_, notAddress := netip.ParseAddr(word)
+		_, notAddress := netip.ParseAddr(population.PlainID(word))
 		_, odd, readable := parseTags(word)
 		isTags := readable && !odd
 		number, notNumber := strconv.Atoi(word)

@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/memory"
-	"halvard.example/rollcall/internal/population"
 )
 
 // An index finds a source by 96 bits of its name's hash. With millions of sources, reading a log is mostly waiting for
@@ -19,9 +18,6 @@ type slot struct {
 	// after is one more than the source's place, and zero in a free slot.
 	after int32
 }
-
-// hashOf is the same for every spelling of an address or a host name.
-func hashOf(name string) xxh3.Uint128 { return xxh3.HashString128(population.PlainID(name)) }
 
 // slotFor returns the slot that has a name, or else the free one for it.
 func (x index) slotFor(high uint64, low uint32) *slot {

@@ -15,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Day counts days from the Unix epoch.
@@ -60,7 +61,7 @@ func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
 func (l *Log) Find(name []byte) (i int, found bool) {
 	place, found := l.sources.find(xxh3.Hash128(name))
 	if !found {
-		place, found = l.sources.find(hashOf(string(name)))
+		place, found = l.sources.find(xxh3.HashString128(population.PlainID(string(name))))
 	}
 	return int(place), found
 }

@@ -152,7 +152,13 @@ func (r *reader) add(columns *columns) *fault.Error {
 	if err != nil {
 		return err
 	}
+	known := len(r.Sources)
 	source, err := r.source(words[1])
+	if err == nil && len(r.Sources) > known { // A run's saved signals may have any source.
+		if err = population.CheckID(r.Sources[source]); err != nil {
+			err = err.WithFix(format)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -172,8 +178,8 @@ func (r *reader) source(word []byte) (int32, *fault.Error) {
 	if i, ok := r.sources.find(xxh3.Hash128(word)); ok {
 		return i, nil
 	}
-	name := string(word)
-	hash := hashOf(name)
+	name := population.PlainID(string(word))
+	hash := xxh3.HashString128(name)
 	if i, ok := r.sources.find(hash); ok {
 		return i, nil
 	}

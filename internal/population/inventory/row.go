@@ -81,6 +81,25 @@ func (r *Row) Fill(given *facts.Row) {
 	given.Grouped = r.Given&facts.GroupBit != 0
 }
 
+// HasDatedSignal reports whether the row has a date, and keys that were signalled in a log or in traffic.
+func (r *Row) HasDatedSignal() bool {
+	const needed = 1<<value.ObservedAt | 1<<value.Source
+	return r.Given&needed == needed && r.Given&(1<<value.Anchors|1<<value.Learned) != 0 &&
+		facts.IsSignal(value.RowOf(r.Cells)[value.Source])
+}
+
+// SignalFor returns what such a row shows of another resolver at its address.
+func (r *Row) SignalFor(id string) Row {
+	seen := facts.SignalIn(new(value.RowOf(r.Cells)))
+	row := Row{ID: id, Group: facts.SignalGroup, Cells: seen.Encode(), Origin: r.Origin}
+	for f, stored := range seen {
+		if stored != "" {
+			row.Given |= 1 << f
+		}
+	}
+	return row
+}
+
 // IsDatedSignal reports whether the row has a date, and no other source than a key-tag signal.
 func (r *Row) IsDatedSignal() bool {
 	const needed = 1<<value.ObservedAt | 1<<value.Source

@@ -31,7 +31,7 @@ func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) 
 		return 0
 	}
 	owner := shard.Owner(i)
-	if q.Owner != "" && owner != q.Owner {
+	if q.Owner != "" && !population.SameLabel(owner, q.Owner) {
 		return -1
 	}
 	owner, group := fold(owner), groups[shard.Group(i)]

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -41,7 +42,7 @@ func (s *Selection) members(number int, wanted func(position int) bool) ([]membe
 	isNarrow := f.Group != "" || f.Owner != ""
 	for i := range shard.Len() {
 		if (isNarrow || wanted(i)) && (f.Group == "" || s.group == shard.Group(i)) &&
-			(f.Owner == "" || f.Owner == shard.Owner(i)) {
+			(f.Owner == "" || population.SameLabel(f.Owner, shard.Owner(i))) {
 			found = append(found, member{s.run.Describe(shard, i), i})
 		}
 	}

@@ -2,13 +2,13 @@ package observe
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -40,7 +40,7 @@ func (c *comparing) findAwaited(entries []journal.Entry) {
 		from := lag.Day.Unix() - c.timeline.Start.Unix()
 		c.unsure = c.unsure || lag.Lags() && !lag.AllLogs
 		for _, id := range lag.Awaited {
-			if prefix, _ := netip.ParsePrefix(id); prefix.IsValid() && !lag.AllLogs {
+			if population.PrefixIn(id).IsValid() && !lag.AllLogs {
 				c.postedPrefixes[id] = true
 			}
 			c.awaited[id] = from + input.Day

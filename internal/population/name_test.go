@@ -1,0 +1,122 @@
+package population_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+)
+
+// idsOf lists ids that the root sees under one name.
+var idsOf = map[string][]string{
+	"192.0.2.1": {
+		"192.0.2.1", "192.0.2.1.", "[192.0.2.1]", "192.0.2.1:53", "192.0.2.1:5353", "192.0.2.1#40211", "192.0.2.1@853",
+		"192.0.2.1.40211", "192.0.2.1/32", "192.0.2.1/26", "::ffff:192.0.2.1", "::FFFF:c000:201/128",
+		"[::ffff:192.0.2.1]:53", "192.0.2.1/unbound", "192.0.2.1:53/bind", "192.0.2.1/guests",
+	},
+	"2001:db8::1": {
+		"2001:db8::1", "2001:DB8:0::01", "[2001:db8::1]:40211", "2001:db8::1#53", "2001:db8::1.40211", "2001:db8::1%eth0",
+		"2001:db8::1/128", "[2001:db8::1]/64", "2001:db8::1/knot",
+	},
+	"ns1.example": {"ns1.example", "NS1.Example.", "ns1.example:53", "ns1.example#5353", "NS1.example/unbound"},
+	"ns1":         {"ns1", "ns1/unbound"},
+}
+
+func signalOf(source string) string {
+	return "id,source,anchors,observed_at\n" + source + ",signal,K1,3d"
+}
+
+func checkHeard(t *testing.T, r *population.Roster, want bool, ids ...string) {
+	t.Helper()
+	all := drawAll(r)
+	same(t, []any{ids, len(ids)}, []any{ids, len(all)})
+	for _, id := range ids {
+		resolver := all[id]
+		same(t, []any{ids, id, want}, []any{ids, id, resolver.ObservedAt() > 0})
+	}
+}
+
+func TestASignalReachesEveryRowOfItsSourceUntilItIsRetracted(t *testing.T) {
+	for source, ids := range idsOf {
+		for i, id := range ids {
+			other, sender := ids[(i+1)%len(ids)], ids[(i+2)%len(ids)]
+			same(t, source, population.PlainID(id))
+			for _, rows := range [][]string{{id}, {id, other}} {
+				for _, signal := range []string{signalOf(source), signalOf(sender)} {
+					files := "id\n" + strings.Join(rows, "\n") + "|" + signal
+					checkHeard(t, after(t, files), true, rows...)
+					checkHeard(t, after(t, files+"|-"+signal), false, rows...)
+				}
+			}
+		}
+	}
+}
+
+func TestASignalReachesItsPrefixInAnySpelling(t *testing.T) {
+	for prefix, source := range map[string]string{
+		"[2001:db8::]/64": "[2001:db8::1]:53", "[2001:db8::/64]": "2001:db8::1", "::ffff:192.0.2.0/120": "192.0.2.1#9",
+	} {
+		checkHeard(t, after(t, "id\n"+prefix+"|"+signalOf(source)), true, prefix)
+	}
+}
+
+func TestAFurtherResolverOfAnAddressGetsOnlyTheKeys(t *testing.T) {
+	for _, source := range []string{"signal", "traffic"} {
+		r := after(t, "id,users\n192.0.2.1,5\n192.0.2.1/unbound,0|id,source,anchors,observed_at,users\n192.0.2.1,"+
+			source+",K1,3d,7")
+		checkHeard(t, r, true, "192.0.2.1", "192.0.2.1/unbound")
+		same(t, []int64{7, 0}, []int64{drawAll(r)["192.0.2.1"].Users, drawAll(r)["192.0.2.1/unbound"].Users})
+	}
+}
+
+func TestACarriedSignalReachesTheOtherSpelling(t *testing.T) {
+	apart := after(t, "id\n[2001:db8::1]")
+	carried := must.Have(apart.CarryFactsOf(t.Context(), after(t, "id\nx|"+signalOf("2001:db8::1"))))
+	r := must.Have(bind(testPlan(), carried).CarryOver(t.Context(), nil))
+	checkHeard(t, r, true, "2001:db8::1", "[2001:db8::1]")
+}
+
+func TestARegisteredSignalCannotMissItsResolver(t *testing.T) {
+	_, err := combine("hosts.csv", "id\n192.0.2.1:53", "signals.csv", signalOf("192.0.2.1"))
+	same(t, true, err != nil)
+}
+
+func TestWhatOnlyLooksLikeAnAddressIsRefused(t *testing.T) {
+	known := after(t, "id\na")
+	for ids, isRefused := range map[string]bool{
+		"192.0.2 192.0.2.256 192.000.002.001 192.0.2.1:70000 192.0.2.1: 192.0.2.0/33 192.0.2.x 192.0.2.xxx " +
+			"192.0.2.1-192.0.2.9 (192.0.2.1) [2001:db8::1 2001:db8::1:40211 2001:db8:0:1 2001:db8::g 192.0.2.1/": true,
+		"1.2.0.192.in-addr.arpa 192.0.2.1.static.example 00:11:22:33:44:55 rack-1.2 1.2 eu/ns1 r1:2": false,
+	} {
+		for id := range strings.FieldsSeq(ids) {
+			_, registered := combine("i.csv", "id\n"+id)
+			_, _, added := known.Revise(t.Context(), populationtest.Revision("id,users\n"+id+",2"))
+			same(t, []any{id, isRefused, isRefused}, []any{id, registered != nil, added != nil})
+		}
+	}
+}
+
+// A log keeps the plain form of its sources, and parses that again when it is read back.
+func TestAPlainIDIsItsOwnPlainForm(t *testing.T) {
+	parts := strings.Fields("192.0.2.1 2001:DB8::1 ::ffff: NS1 example xn--caf-dma é . . : # @ % / / [ ] 53 24 0 unbound")
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100_000 {
+		var id string
+		for range 1 + random.IntN(6) {
+			id += parts[random.IntN(len(parts))]
+		}
+		if plain := population.PlainID(id); plain == "" || population.PlainID(plain) != plain {
+			t.Fatalf("%q gives %q, and that %q", id, plain, population.PlainID(plain))
+		}
+	}
+}
+
+func TestAGeneratedGroupIsOneInEitherUnicodeForm(t *testing.T) {
+	groups := func(name string) []byte { return []byte("groups: [{name: " + name + ", count: 3}]") }
+	first := bind(testPlan(), must.Have(population.Parse("a.yaml", groups("cafe\u0301"))))
+	_, err := first.Extend(t.Context(), population.Source{Name: "b.yaml", Data: groups("caf\u00e9")})
+	same(t, true, err != nil)
+}

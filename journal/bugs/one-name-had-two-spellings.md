@@ -1,0 +1,21 @@
+# A signal missed its resolver, whose id was spelt in another way
+
+Found by: testers' cases on the real program (port-hides-signal, prefix-spelling-hides-signal, second-spelling-misses-signal, carried-signal-stays-on-small-row, group-in-two-forms-is-doubled, owner-filter-finds-nobody, clients-second-program-misses-signal, clients-file-name-cuts-the-id, clients-owners-table-wants-one-spelling).
+
+**How it showed.** A resolver signalled only the old key, and `revoke` was saved without a reason. Its id or the log had a port, its prefix was in brackets, its address had two rows, or it was the Unbound behind a dnsmasq. The `--owners` table and `verdicts --owner` wanted one spelling, and `import state` named the file `ns1.bank.example` `ns1.bank`.
+
+**Cause.** Five places parsed an id, each in its own way, and what none could read passed for a stranger's name. An imported signal stopped at the first row with its very id.
+
+**Fix.** `population.NameOf` is the one parser. It gives a source (what the root sees), a label (port, interface or program) and a network's length. A signal goes whole to the row with its name, and its keys alone go to every other row of that source, also when it comes in traffic, is retracted or is carried over. An id that begins like an address and cannot be read is refused where it enters. A log keeps its sources in plain form. A file loses only a known extension.
+
+**Not taken.**
+
+- Storing ids in plain form: they seed the draws, so every verdict of an old record could move.
+- Refusing two spellings at registration: `journal --inputs` of an old record may hold both. Only a signal's row beside another file's row of that source is refused.
+- Refusing a signal that fits two ports: an earlier release made a row of each port in a log, so such a record could take no signal again.
+
+**Left.** A carry-over does not move a stranger's row into an oddly spelt prefix, since the record does not say which came first.
+
+**Tests.** `internal/population/name_test.go`, `internal/importer/ids_test.go` and the script `verdicts`. The test that a plain form is its own plain form found three faults in the new parser.
+
+**Cost.** An update with signals lists every id once, even if it has no stranger. Ids such as `192.0.2.1-a` can no longer be registered, though a run that has one keeps it.
