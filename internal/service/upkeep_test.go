@@ -148,3 +148,16 @@ func TestAPromiseOfNobodysOwnerIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReportCoversTheTimeThatAnEarlierEndCutOff(t *testing.T) {
+	c := switched(t, inventory("id,users\nisp,1000"))
+	for i, request := range []service.AmendRequest{
+		{Run: "real", Plan: edited(limitedPlan, "120d|110d")},
+		{Run: "real", Update: inventory("id,users,offline\nbank,1000,at 112d for 5d")},
+	} {
+		must.Have(c.Amend(t.Context(), request))
+		if got := objections(t, c, c.Compute(t, "real")); strings.Contains(got, "brought its end forward") != (i == 1) {
+			t.Errorf("after amendment %d: %s", i+1, got)
+		}
+	}
+}

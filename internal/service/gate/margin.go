@@ -22,6 +22,8 @@ type Terms struct {
 	Plans []*plan.Plan
 	// Stakes has the counts of users. Only a replica knows them, so a command's own margin may be wider.
 	Stakes journal.Stakes
+	// isCut is set if the run has had a later end, and has changed since. No report then covers the time up to that.
+	isCut bool
 }
 
 // TermsOf returns a run's, without its Stakes. A rehearsal is held only to its present plan.
@@ -30,10 +32,22 @@ func TermsOf(ctx context.Context, s Histories, run journal.Run) (terms Terms, er
 	if run.Actual {
 		history, err = s.Journal(ctx, run.Name)
 	}
+	hashes := history.PlansSinceReason(run)
 	if err == nil {
-		terms.Plans, err = jobs.Plans(ctx, s, history.PlansSinceReason(run))
+		terms.Plans, err = jobs.Plans(ctx, s, hashes)
 	}
-	return terms, err
+	if err != nil {
+		return terms, err
+	}
+	longest := slices.MaxFunc(terms.Plans, func(a, b *plan.Plan) int { return cmp.Compare(a.End, b.End) })
+	if uncut := *terms.Plans[0]; uncut.End < longest.End {
+		uncut.End = longest.End
+		hash := hashes[slices.Index(terms.Plans, longest)]
+		terms.isCut = uncut.Hash() != longest.Hash() || !slices.ContainsFunc(history.Entries, func(e journal.Entry) bool {
+			return e.Plan == hash && e.Population == run.Population && e.Seal != nil
+		})
+	}
+	return terms, nil
 }
 
 // Allowed returns how many of some users the strictest limits let fail for good. Without any, that is all.
@@ -123,18 +137,11 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 	if err != nil || shown.Limit == nil {
 		return err
 	}
-	is := w.Plans[0]
-	endedLater := func(was *plan.Plan) bool { return was.End > is.End }
-	isCut := phase == len(is.Steps) && slices.ContainsFunc(w.Plans, endedLater)
-	lost, err := w.losses.of(ctx, phase, shown, isCut)
+	lost, err := w.losses.of(ctx, phase, shown)
 	if err != nil {
 		return err
 	}
-	more := lost.users
-	if isCut {
-		more += shown.UsersAtRisk
-	}
-	spare := min(w.left(shown, shown.Limit), w.left(shown, cmp.Or(shown.Stressed, shown.Limit))) - more
+	spare := min(w.left(shown, shown.Limit), w.left(shown, cmp.Or(shown.Stressed, shown.Limit))) - lost.users
 	m.Spare = min(m.Spare, spare)
 	if shown.Limit.Exposed != nil {
 		exposed, err := w.mostExposed(ctx, shown.Limit.Exposed.Users+lost.users)
@@ -143,8 +150,9 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 		}
 		spare = min(spare, w.strictest(w.fewest, (*plan.Limits).UsersExposed)-exposed)
 	}
-	if spare < 0 && m.Thin == nil && w.run.DecisionOf(phase) == report.Go {
-		m.Thin = w.thin(shown, lost, isCut)
+	isUnseen := w.isCut && phase == len(w.run.Phases)-1
+	if (spare < 0 || isUnseen) && m.Thin == nil && w.run.DecisionOf(phase) == report.Go {
+		m.Thin = w.thin(shown, lost)
 	}
 	return nil
 }
@@ -210,7 +218,7 @@ func (w *weighing) beginsBefore(phase int, second int64) bool {
 }
 
 // thin words the ways in which the present inputs are kinder to a phase than the terms.
-func (w *weighing) thin(shown report.Phase, lost harm, isCut bool) *journal.Thin {
+func (w *weighing) thin(shown report.Phase, lost harm) *journal.Thin {
 	thin := &journal.Thin{
 		Step: shown.Step, Added: w.fewest < w.users, Prolonged: shown.Limit.Exposed != nil && len(w.deadlines()) > 0,
 	}
@@ -225,7 +233,7 @@ func (w *weighing) thin(shown report.Phase, lost harm, isCut bool) *journal.Thin
 	add(slices.ContainsFunc(w.Plans, func(was *plan.Plan) bool {
 		return len(Loosenings(was.Limits, w.Plans[0].Limits)) > 0
 	}), "loosened the plan's limits")
-	add(isCut, "brought its end forward")
+	add(w.isCut, "brought its end forward")
 	add(thin.Prolonged, "put off the end by which a stolen key was to be dropped")
 	return thin
 }

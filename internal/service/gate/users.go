@@ -49,10 +49,9 @@ type harm struct {
 	largest string
 }
 
-// of returns what those have lost who do not validate in a phase, trust a stolen key that its limits count, or are
-// at risk when the plan is cut short.
-func (l *losses) of(ctx context.Context, phase int, shown report.Phase, isCut bool) (none harm, _ error) {
-	if len(l.falls) == 0 || shown.Fails+shown.Unknown == 0 && shown.Limit.Exposed == nil && !isCut {
+// of returns what those have lost who do not validate in a phase, or trust a stolen key that its limits count.
+func (l *losses) of(ctx context.Context, phase int, shown report.Phase) (none harm, _ error) {
+	if len(l.falls) == 0 || shown.Fails+shown.Unknown == 0 && shown.Limit.Exposed == nil {
 		return none, nil
 	}
 	if err := l.read(ctx); err != nil || l.total == 0 {
@@ -64,8 +63,7 @@ func (l *losses) of(ctx context.Context, phase int, shown report.Phase, isCut bo
 	}
 	stolen := l.job.Timeline().Phases[phase].Stolen
 	return l.byTheHarmed(ctx, blocks, func(r *verdict.Record) bool {
-		return r.Verdict != verdict.Validates || shown.Limit.Exposed != nil && r.Trusts&stolen != 0 ||
-			isCut && r.Risk != verdict.NoCause
+		return r.Verdict != verdict.Validates || shown.Limit.Exposed != nil && r.Trusts&stolen != 0
 	})
 }
 
