@@ -15,9 +15,17 @@ func (l *Ledger) Continues(earlier *Ledger) error {
 	}
 	deletions, shared := l.Deletions(), l.sharedVersion(earlier)
 	for _, run := range runs {
-		deleted := slices.ContainsFunc(deletions, func(d Deletion) bool { return d.removed(run, shared) })
-		if history, _ := l.History(run.Name); !deleted && !history.Holds(run.Head) { // A missing run has no entries.
+		if slices.ContainsFunc(deletions, func(d Deletion) bool { return d.removed(run, shared) }) {
+			continue
+		}
+		if history, _ := l.History(run.Name); !history.Holds(run.Head) { // A missing run has no entries.
 			return fmt.Errorf("it holds entries of run %s that the journal lacks", run.Name)
+		}
+		later, _ := l.Run(run.Name) // It has entries, so it is there.
+		for kind, study := range run.Studies {
+			if next, kept := later.Studies[kind]; !kept || next != study && later.Version <= run.Version {
+				return fmt.Errorf("it holds a study of run %s that the journal lacks", run.Name)
+			}
 		}
 	}
 	for _, revocation := range earlier.Revocations() {

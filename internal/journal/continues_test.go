@@ -35,3 +35,26 @@ func TestADeletionOfAnyFormatFreesOnlyItsOwnRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAStudyGivesWayOnlyToALaterOne(t *testing.T) {
+	withStudies := func(count int) *journal.Ledger {
+		l, o := journal.NewLedger(), outline(journal.Inputs{Plan: "publish", Model: "1"})
+		apply := func(c journal.Command) journal.Run {
+			c.Run = "trial"
+			outcome := l.Apply(must.Have(c.Encode())).(journal.Outcome)
+			return must.Have(outcome.Run, outcome.Err)
+		}
+		run := apply(journal.Command{Register: &journal.Register{Outline: o}})
+		for n := range count {
+			apply(journal.Command{KeepStudy: must.Have(journal.NewKeepStudy("remedy", run.Position(), fmt.Append(nil, n)))})
+		}
+		return l
+	}
+	for earlier := range 3 {
+		for later := range 3 {
+			if err := withStudies(later).Continues(withStudies(earlier)); (err == nil) != (later >= earlier) {
+				t.Errorf("%d studies in place of %d: %v", later, earlier, err)
+			}
+		}
+	}
+}

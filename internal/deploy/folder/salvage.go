@@ -13,8 +13,8 @@ import (
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
-// ErrNoAuthority means that a folder's certificate authority is lost or damaged.
-var ErrNoAuthority = errors.New("the certificate authority cannot be read")
+// ErrNoAuthority means that a folder's certificate authority is lost, damaged or out of date.
+var ErrNoAuthority = errors.New("the certificate authority cannot be used")
 
 // Salvage copies the journal of a folder that is read-only or has lost its authority into an empty one,
 // from which it can be backed up.

@@ -117,6 +117,10 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cert, now := pair.Leaf, time.Now(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
+		return nil, fmt.Errorf("it is valid from %d to %d, and the clock says %d",
+			cert.NotBefore.Year(), cert.NotAfter.Year(), now.Year())
+	}
 	a := &Authority{pair: pair}
 	all, err := a.lineage()
 	if err != nil {
