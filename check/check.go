@@ -154,6 +154,31 @@ func (c *checker) require(r rule, g gap, needed int64, purpose string) {
 
 func (c *checker) stepAt(at int64) string { return c.timeline.Phases[c.timeline.PhaseAt(at)].Step }
 
+// propagation is the time that what is signed at a moment takes to the slowest site.
+func (c *checker) propagation(signed int64) int64 { return c.timeline.ReachesAll(signed) - signed }
+
+// inEachPhase returns the parts of a span. What bars a go belongs to every phase in which it holds.
+func (c *checker) inEachPhase(span keyset.Span) (parts []keyset.Span) {
+	for _, phase := range c.timeline.Phases {
+		if part := (keyset.Span{From: max(span.From, phase.From), To: min(span.To, phase.To)}); part.From < part.To {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// reportDuring reports a rule that is broken for some time. The format's first verb is for that time.
+func (c *checker) reportDuring(r rule, span keyset.Span, format string, args ...any) {
+	parts := []keyset.Span{span}
+	if r.severity == Error {
+		parts = c.inEachPhase(span)
+	}
+	for _, part := range parts {
+		during := "From " + c.plan.Date(part.From) + " to " + c.plan.Date(part.To)
+		c.report(r, part.From, format, append([]any{during}, args...)...)
+	}
+}
+
 // cachedTTL is the longest TTL among the key sets that a cache may hold at the given moment.
 func (c *checker) cachedTTL(at int64) int64 { return c.longestTTL(at, at) }
 
@@ -175,7 +200,7 @@ type period[T comparable] struct {
 	value T
 }
 
-// periods divides the plan wherever valueAt changes, which it may do only with a new set or zone signer.
+// periods divides the plan wherever valueAt changes, which it may do only with a new set, zone signer or layout.
 func periods[T comparable](t *keyset.Timeline, valueAt func(at int64) T) (all []period[T]) {
 	moments := []int64{0}
 	for _, set := range t.Sets {
@@ -183,6 +208,9 @@ func periods[T comparable](t *keyset.Timeline, valueAt func(at int64) T) (all []
 	}
 	for _, key := range t.ZoneKeys {
 		moments = append(moments, key.Signing.From, key.Signing.To)
+	}
+	for _, layout := range t.Layouts {
+		moments = append(moments, layout.From)
 	}
 	slices.Sort(moments)
 	for _, at := range slices.Compact(moments) {
@@ -199,8 +227,4 @@ func periods[T comparable](t *keyset.Timeline, valueAt func(at int64) T) (all []
 		all = append(all, period[T]{keyset.Span{From: at, To: t.End}, value})
 	}
 	return all
-}
-
-func (c *checker) during(span keyset.Span) string {
-	return "From " + c.plan.Date(span.From) + " to " + c.plan.Date(span.To)
 }

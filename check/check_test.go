@@ -55,6 +55,7 @@ func TestRules(t *testing.T) {
 	const (
 		publish = "{id: publish, at: 10d, publish: B}, "
 		revoke  = publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 100d, revoke: A}, "
+		hasty   = publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 70d1m, revoke: A}"
 		zsk     = "zsk: {algorithm: 15}"
 	)
 	oneAlgorithm := []string{"C: {algorithm: 13}", "C: {algorithm: 15}"}
@@ -118,6 +119,24 @@ func TestRules(t *testing.T) {
 		{"a revocation may follow once the slow site has the switch",
 			publish + "{id: switch, at: 70d, sign: B}, {id: revoke, at: 70d20m, revoke: A}", nil,
 			[]string{"warning revoke-before-dead revoke 72d20m"}},
+		{"a slow site that arrives later is overtaken too", hasty, []string{"20m}", "20m, from: 30d}"},
+			[]string{"error revoke-before-propagation revoke 70d20m", "warning revoke-before-dead revoke 72d20m"}},
+		{"and one that turns slow", hasty, []string{"20m}", "0s, changes: [{at: 30d, propagation: 20m}]}"},
+			[]string{"error revoke-before-propagation revoke 70d20m", "warning revoke-before-dead revoke 72d20m"}},
+		{"and one that gets a share", hasty, []string{"20m}", "20m, changes: [{at: 9d, share: 0%}, {at: 70d5m, share: 9%}]}"},
+			[]string{"error revoke-before-propagation revoke 70d20m", "warning revoke-before-dead revoke 72d20m"}},
+		{"but not one that has been retired", hasty, []string{"20m}", "20m, changes: [{at: 30d, share: 0%}]}"},
+			[]string{"warning revoke-before-dead revoke 72d20m"}},
+		{"nor one that has caught up", hasty, []string{"20m}", "20m, changes: [{at: 30d, propagation: 0s}]}"},
+			[]string{"warning revoke-before-dead revoke 72d"}},
+		{"signatures lapse in each phase in which a site is slow", revoke, []string{
+			"21d", "10d10m", "20m}", "20m, changes: [{at: 55d, propagation: 0s}, {at: 150d, propagation: 1h}]}",
+		}, []string{"error signature-lapse baseline", "error signature-lapse publish", "error signature-lapse revoke"}},
+		{"an algorithm is idle in each phase", "{id: publish, at: 10d, publish: C}, {id: look, at: 20d}", nil,
+			[]string{"error algorithm-not-signing publish", "error algorithm-not-signing look"}},
+		{"a site truncates early only from its change on", "{id: look, at: 20d}",
+			[]string{"near}", "near, changes: [{at: 30d, max_reply: 512}]}", "15}", "14}"},
+			[]string{"warning denial-size look"}},
 		{"a takeover just before the start", "",
 			[]string{zsk, "max_ttl: 1h, zsk: {algorithm: 15, rolls: [-2h], overlap: 1d}"},
 			[]string{"error zsk-pre-publication baseline 22h20m"}},

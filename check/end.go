@@ -23,7 +23,7 @@ func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
 	if change == "" {
 		return
 	}
-	intended := at + c.plan.PropagationBy(at) + c.cachedTTL(at-1)
+	intended := at + c.propagation(at) + c.cachedTTL(at-1)
 	met := rehearsed.SoundFrom(zone)(max(intended, olderSetsExpire(zone, rehearsed, at))-1) + 1
 	if c.plan.End >= met {
 		return
@@ -46,11 +46,11 @@ func (c *checker) lastChange() (at int64, name string) {
 		}
 	}
 	met := 0
-	for _, p := range c.setSizes() {
+	for _, p := range periods(c.timeline, c.setSize) {
 		if p.value > met && p.From > at {
 			at, name = p.From, "a zone-signing key makes the key set larger than before"
 		}
-		if p.From == 0 || p.To-p.From >= c.plan.PropagationBy(p.From)+c.cachedTTL(p.From-1) {
+		if p.From == 0 || p.To-p.From >= c.propagation(p.From)+c.cachedTTL(p.From-1) {
 			met = max(met, p.value)
 		}
 	}

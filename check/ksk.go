@@ -106,7 +106,7 @@ func (c *checker) takeOver(key string, s standing, at int64, later *checker) {
 // It counts a whole signature life, so it holds however recently the previous set was signed.
 func (c *checker) replayWait(changed int64) int64 {
 	validity := c.plan.Zone.SignatureValidity
-	return max(validity, c.plan.PropagationBy(changed)) + 2*probeGap(min(validity, c.cachedTTL(changed)))
+	return max(validity, c.propagation(changed)) + 2*probeGap(min(validity, c.cachedTTL(changed)))
 }
 
 // retirements checks each key that is revoked or leaves the set.
@@ -141,7 +141,7 @@ func (c *checker) revocation(key string, step int) {
 			c.require(earlyRevocation, gap{
 				key, replaced, c.plan.Steps[step].At, "%s is revoked %s after another key takes over",
 			},
-				c.plan.PropagationBy(replaced)+c.cachedTTL(replaced-1),
+				c.propagation(replaced)+c.cachedTTL(replaced-1),
 				"for the sets that only it signed to leave the caches")
 			return
 		}
@@ -150,7 +150,8 @@ func (c *checker) revocation(key string, step int) {
 
 // overtaking checks that no site still serves a set which rests on the key, once another serves its revocation.
 func (c *checker) overtaking(key string, step int) {
-	at, lag := c.plan.Steps[step].At, c.timeline.Lag()
+	at := c.plan.Steps[step].At
+	seen, _ := c.timeline.Spread(at)
 	var usable keyset.Keys
 	for k, s := range c.standing[step] {
 		if s.trusted <= at {
@@ -161,13 +162,18 @@ func (c *checker) overtaking(key string, step int) {
 	if c.signers(step+1)&usable == 0 {
 		return // A graver finding says it all.
 	}
-	for phase := step; phase >= 0 && c.timeline.Phases[phase].To+lag > at; phase-- {
+	for phase := step; phase >= 0; phase-- {
+		replaced := c.timeline.Phases[phase].To
+		_, served := c.timeline.Spread(replaced)
+		if served <= seen {
+			return
+		}
 		signers := c.signers(phase) &^ c.timeline.Named(c.states[step].Revoked...)
 		if signers&c.timeline.Named(key) != 0 && signers&usable == 0 {
 			finding := c.report(overtaken, at, "%s is revoked while the slowest site, which is %s behind the fastest, "+
 				"serves a set that no other trusted key signs. Resolvers that have seen the revocation reject that set",
-				key, input.FormatDuration(lag))
-			finding.Earliest = new(c.plan.Time(c.timeline.Phases[phase].To + lag))
+				key, input.FormatDuration(served-replaced-(seen-at)))
+			finding.Earliest = new(c.plan.Time(at + served - seen))
 			return
 		}
 	}

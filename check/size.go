@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -31,73 +32,71 @@ type Response struct {
 	Bytes int       `json:"bytes"`
 }
 
-func (c *checker) setSizes() []period[int] {
-	return periods(c.timeline, func(at int64) int { return c.timeline.Sets[c.timeline.SetAt(at)].Bytes })
-}
+func (c *checker) setSize(at int64) int { return c.timeline.Sets[c.timeline.SetAt(at)].Bytes }
 
 func (c *checker) sizes() {
-	for _, p := range c.setSizes() {
+	for _, p := range periods(c.timeline, c.setSize) {
 		c.Responses = append(c.Responses, Response{From: c.plan.Time(p.From), To: c.plan.Time(p.To), Bytes: p.value})
-		switch bytes, limit := c.tightest(p.value, p.Span); {
-		case bytes <= limit:
-		case bytes == p.value:
-			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d", c.during(p.Span), bytes, limit)
-		default:
-			c.report(overWithCookie, p.From, "%s the response has up to %d bytes with a DNS cookie, over %d. "+
-				"BIND sends cookies, and then needs TCP", c.during(p.Span), bytes, limit)
+	}
+	for _, p := range c.truncations(c.setSize) {
+		if t := p.value; t.cookie == 0 {
+			c.reportDuring(overBuffer, p.Span, "%s the response has %d bytes, over %d", t.bytes, t.limit)
+		} else {
+			c.reportDuring(overWithCookie, p.Span, "%s the response has up to %d bytes with a DNS cookie, over %d. "+
+				"BIND sends cookies, and then needs TCP", t.bytes+t.cookie, t.limit)
 		}
+	}
+	for _, p := range periods(c.timeline, c.setSize) {
 		if p.value > recommendedUDP {
-			c.report(fragments, p.From,
+			c.reportDuring(fragments, p.Span,
 				"%s the response has %d bytes. Above %d, UDP may be fragmented, and many networks drop fragments",
-				c.during(p.Span), p.value, recommendedUDP)
+				p.value, recommendedUDP)
 		}
 	}
 }
 
 // denials checks the reply for a name that does not exist, which has three signatures by each zone-signing key.
 func (c *checker) denials() {
-	for _, p := range periods(c.timeline, c.timeline.DenialBytes) {
-		if p.value > keyset.MaxReplyBytes {
-			c.report(hugeDenial, p.From, "%s the reply for a name that does not exist has about %d bytes, "+
-				"which no DNS message holds. Let fewer zone-signing keys sign at once", c.during(p.Span), p.value)
-			continue
-		}
-		bytes, limit := c.tightest(p.value, p.Span)
-		if bytes <= limit {
+	for _, p := range c.truncations(c.timeline.DenialBytes) {
+		t := p.value
+		if t.bytes > keyset.MaxReplyBytes {
+			c.reportDuring(hugeDenial, p.Span, "%s the reply for a name that does not exist has about %d bytes, "+
+				"which no DNS message holds. Let fewer zone-signing keys sign at once", t.bytes)
 			continue
 		}
 		var cookie string
-		if bytes > p.value {
+		if t.cookie > 0 {
 			cookie = " with a DNS cookie"
 		}
-		c.report(largeDenial, p.From, "%s the reply for a name that does not exist has about %d bytes%s, over %d. "+
-			"Resolvers without TCP give SERVFAIL for such names, and the others ask again over TCP, "+
-			"which adds to the sites' load. Use a smaller zone-signing key",
-			c.during(p.Span), bytes, cookie, limit)
+		c.reportDuring(largeDenial, p.Span, "%s the reply for a name that does not exist has about %d bytes%s, "+
+			"over %d. Resolvers without TCP give SERVFAIL for such names, and the others ask again over TCP, "+
+			"which adds to the sites' load. Use a smaller zone-signing key", t.bytes+t.cookie, cookie, t.limit)
 	}
 }
 
-// tightest returns the size at which a reply is truncated on its way from some site to a resolver with the common
-// buffer, and the limit that it is over. A cookie counts only where the reply fits without one.
-// For a reply that always fits, the size is not over the limit.
-func (c *checker) tightest(reply int, span keyset.Span) (bytes, limit int) {
-	plain, withCookie := CommonBuffer, dns.MaxMsgSize
-	var sites []keyset.Site
-	for _, layout := range c.timeline.Layouts {
-		if layout.From < span.To && span.From < layout.To {
-			sites = append(sites, layout.Sites...)
+// A truncation is a reply that is over a limit on its way from some site to a resolver with the common buffer.
+// A cookie counts only where the reply fits without one.
+type truncation struct{ bytes, cookie, limit int }
+
+// truncations returns the periods that have one, by the settings that the sites have then.
+func (c *checker) truncations(size func(at int64) int) []period[truncation] {
+	all := periods(c.timeline, func(at int64) truncation {
+		reply, plain, withCookie := size(at), CommonBuffer, dns.MaxMsgSize
+		for _, site := range c.timeline.LayoutAt(at).Sites {
+			plain = min(plain, site.MaxReply)
+			if site.Cookies {
+				withCookie = min(withCookie, site.MaxReply, CommonBuffer)
+			}
 		}
-	}
-	for _, site := range sites {
-		plain = min(plain, site.MaxReply)
-		if site.Cookies {
-			withCookie = min(withCookie, site.MaxReply, CommonBuffer)
+		switch {
+		case reply > plain:
+			return truncation{reply, 0, plain}
+		case reply+keyset.CookieBytes > withCookie:
+			return truncation{reply, keyset.CookieBytes, withCookie}
 		}
-	}
-	if reply > plain {
-		return reply, plain
-	}
-	return reply + keyset.CookieBytes, withCookie
+		return truncation{}
+	})
+	return slices.DeleteFunc(all, func(p period[truncation]) bool { return p.value == truncation{} })
 }
 
 // keySizes checks the one algorithm that forbids sizes which the other RSA algorithms allow.

@@ -122,13 +122,13 @@ func probeGap(ttl int64) int64 { return rfc5011.QueryInterval(ttl, keyset.Never)
 
 // noticeWait is the time from a change to the set until every resolver that keeps probing has seen it.
 func (c *checker) noticeWait(changed int64) int64 {
-	return c.plan.PropagationBy(changed) + probeGap(c.cachedTTL(changed-1))
+	return c.propagation(changed) + probeGap(c.cachedTTL(changed-1))
 }
 
 // trustWait is the time from the first set that vouches for a key until every resolver that keeps probing trusts it.
 func (c *checker) trustWait(vouched int64) int64 {
 	holdDownEnd := c.noticeWait(vouched) + c.addHoldDown(vouched)
-	propagation := c.plan.PropagationBy(vouched)
+	propagation := c.propagation(vouched)
 	confirmed := holdDownEnd + probeGap(c.longestTTL(vouched+holdDownEnd-propagation, vouched+holdDownEnd))
 	return max(confirmed, propagation+c.cachedTTL(vouched-1))
 }

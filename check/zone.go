@@ -29,7 +29,7 @@ func (c *checker) zoneKeyRolls() {
 			next := successor(old, c.timeline.VerifiableZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Published.From })
 			since := next.Published.From
-			needed := c.plan.PropagationBy(since) + c.cachedTTL(since-1)
+			needed := c.propagation(since) + c.cachedTTL(since-1)
 			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				published := gap{next.Name, since, at, "%s takes over the zone's data %s after it is published"}
 				c.require(byMethod(zskPrePublication, old, next), published, needed,
@@ -39,7 +39,7 @@ func (c *checker) zoneKeyRolls() {
 		if at := old.Published.To; whole.Contains(at) {
 			next := successor(old, c.timeline.PublishedZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Signing.From })
-			since, needed := next.Signing.From, c.plan.PropagationBy(next.Signing.From)+c.plan.Zone.MaxTTL
+			since, needed := next.Signing.From, c.propagation(next.Signing.From)+c.plan.Zone.MaxTTL
 			if since != keyset.Always && max(at, since+needed-1) >= 0 {
 				retired := gap{old.Name, since, at, "%s is removed %s after the next key begins to sign"}
 				c.require(byMethod(zskRemoval, old, next), retired, needed,
@@ -82,7 +82,7 @@ func (c *checker) algorithms() {
 	for _, algorithm := range slices.Sorted(maps.Keys(algorithms)) {
 		for _, p := range periods(c.timeline, func(at int64) misuse { return c.use(algorithm, at).misuse() }) {
 			if p.value != (misuse{}) {
-				c.report(p.value.rule, p.From, p.value.message, c.during(p.Span), dnskey.AlgorithmName(algorithm))
+				c.reportDuring(p.value.rule, p.Span, p.value.message, dnskey.AlgorithmName(algorithm))
 			}
 		}
 	}
@@ -134,33 +134,34 @@ func (u use) misuse() misuse {
 	return misuse{}
 }
 
-// signatures reports the first set that is served or cached past its expiry. One setting cures them all.
+// signatures reports the first set in each phase that is served past its expiry, or else the first that is cached so.
+// One setting cures them all.
 func (c *checker) signatures() {
 	sets := c.timeline.Sets
-	lapse := keyset.Never
+	var lapses []keyset.Span
 	thin := keyset.Never
 	var longestTTL int64
 	for i, set := range sets {
 		servedUntil := c.plan.End
 		if i+1 < len(sets) {
-			servedUntil = min(servedUntil, sets[i+1].From+c.plan.PropagationBy(sets[i+1].From))
+			servedUntil = min(servedUntil, c.timeline.ReachesAll(sets[i+1].From))
 		}
 		expired := max(set.Expiration+1, 0)
-		if expired < servedUntil {
-			lapse = min(lapse, expired)
-		}
+		lapses = append(lapses, c.inEachPhase(keyset.Span{From: expired, To: servedUntil})...)
 		if expired < min(servedUntil+set.TTL, c.plan.End) {
 			thin = min(thin, expired)
 		}
 		longestTTL = max(longestTTL, set.TTL)
 	}
 	enough := input.FormatDuration(c.plan.Zone.ResignEvery + c.plan.Propagation() + longestTTL)
-	switch {
-	case lapse != keyset.Never:
-		c.report(signatureLapse, lapse,
+	slices.SortFunc(lapses, func(a, b keyset.Span) int { return cmp.Compare(a.From, b.From) })
+	samePhase := func(a, b keyset.Span) bool { return c.stepAt(a.From) == c.stepAt(b.From) }
+	for _, lapse := range slices.CompactFunc(lapses, samePhase) {
+		c.report(signatureLapse, lapse.From,
 			"From %s the root serves a key set whose signature has expired, so nobody can validate it. "+
-				"Raise signature_validity to %s, or sign more often", c.plan.Date(lapse), enough)
-	case thin != keyset.Never:
+				"Raise signature_validity to %s, or sign more often", c.plan.Date(lapse.From), enough)
+	}
+	if len(lapses) == 0 && thin != keyset.Never {
 		c.report(signatureMargin, thin,
 			"At %s a signature expires while its key set may still be cached, so those caches refetch together. "+
 				"Raise signature_validity to %s, or sign more often", c.plan.Date(thin), enough)

@@ -46,7 +46,52 @@ func (t *Timeline) firstSound(bad []Span, at int64) int64 {
 	}
 }
 
-// Lag returns how far, by propagation alone, the slowest of the sites that resolvers choose from is behind the fastest.
+// AllSites has a bit for any.
+const AllSites = ^uint64(0)
+
+// Reach returns when what is signed at a moment gets to the first and the last of some sites, unless they are frozen.
+// Each has the delay that holds for that moment.
+func (t *Timeline) Reach(sites uint64, signed int64) (first, last int64) {
+	first, last = Never, Always
+	for i := range t.Sites {
+		if sites>>i&1 != 0 {
+			at := t.Sites[i].Reaches(signed)
+			first, last = min(first, at), max(last, at)
+		}
+	}
+	return first, last
+}
+
+// ReachesAny returns the first of Reach for all sites.
+func (t *Timeline) ReachesAny(signed int64) int64 {
+	first, _ := t.Reach(AllSites, signed)
+	return first
+}
+
+// ReachesAll returns the last.
+func (t *Timeline) ReachesAll(signed int64) int64 {
+	_, last := t.Reach(AllSites, signed)
+	return last
+}
+
+// Spread is Reach for the sites that resolvers choose from, each in the times in which it has a share.
+func (t *Timeline) Spread(signed int64) (first, last int64) {
+	first, last = Never, signed
+	for _, layout := range t.Layouts {
+		for _, site := range layout.Sites {
+			at := site.Reaches(signed)
+			if site.Share > 0 && at < layout.To {
+				first = min(first, max(at, layout.From))
+			}
+			if site.Share > 0 && at > layout.From {
+				last = max(last, min(at, layout.To))
+			}
+		}
+	}
+	return first, last
+}
+
+// Lag bounds how far, by propagation alone, one of those has been behind another so far. It goes by Sites.
 func (t *Timeline) Lag() int64 {
 	fastest, slowest := Never, int64(0)
 	for i := range t.Sites {

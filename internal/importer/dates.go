@@ -90,11 +90,18 @@ func (im *inventoryImport) savedAt(state *host.State) time.Time {
 	if state.NextProbe.IsZero() {
 		return latest(state.LastProbe, state.LastSuccess)
 	}
-	ttl := usualTTL
-	if im.Plan != nil {
-		ttl = im.Plan.Zone.DNSKEYTTL
+	probedWith := func(ttl int64) time.Time {
+		return state.NextProbe.Add(-time.Duration(rfc5011.QueryInterval(ttl, keyset.Never)) * time.Second)
 	}
-	return state.NextProbe.Add(-time.Duration(rfc5011.QueryInterval(ttl, keyset.Never)) * time.Second)
+	if im.Plan == nil {
+		return probedWith(usualTTL)
+	}
+	for i, step := range slices.Backward(im.Plan.Steps) { // The TTL is that of the set which it got then.
+		if at := probedWith(im.states[i+1].TTL); !at.Before(im.Plan.Time(step.At)) {
+			return at
+		}
+	}
+	return probedWith(im.states[0].TTL)
 }
 
 // lastChange is the time from which a state with a running hold-down has been as it is, or zero.

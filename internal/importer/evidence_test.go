@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
@@ -433,5 +434,22 @@ trust-anchor: ". DNSKEY $NEW"
 	}
 	if notes := strings.Join(inventory.Notes, " "); !strings.Contains(notes, "2 ids that nothing was imported for") {
 		t.Errorf("got %s", notes)
+	}
+}
+
+// BIND stores only when it will probe next, which is half a TTL after it last did.
+func TestABINDStateIsDatedByTheTTLOfItsTime(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Steps[0].DNSKEYTTL = 20 * input.Day
+	folder, _ := unpack(t, "-- a/etc/bind/named.conf --\noptions { dnssec-validation auto; };\n"+
+		"-- a/var/cache/bind/managed-keys.bind --\n@ IN SOA . . 6 0 0 0 0\n"+
+		" KEYDATA 20270320000000 20200101000000 19700101000000 $OLD\n"+
+		" KEYDATA 20270320000000 20270110000000 19700101000000 $NEW\n")
+	hosts, _ := importer.HostsIn(folder)
+	options := optionsFor(p)
+	options.Now = p.Time(70 * input.Day)
+	inventory, err := importer.ReadHosts(hosts, options)
+	if got := acceptedRows(t, p, inventory, err)["a"]["observed_at"]; !strings.HasPrefix(got, "2027-03-10") {
+		t.Errorf("it is observed at %s", got)
 	}
 }

@@ -37,7 +37,7 @@ func (c *comparing) findReach(ctx context.Context, sealed int) (err error) {
 	case sealed <= len(p.Steps): // A step that is planned for midnight still has a morning before its ceremony.
 		c.reach.last = signals.DayOf(p.Time(end))
 	}
-	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
+	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.PropagationBy(end-1)
 	return err
 }
 

@@ -40,11 +40,17 @@ func newFixture(t *testing.T, root ...netip.Addr) *fixture {
 }
 
 func fixtureOf(t *testing.T, inventory string, root ...netip.Addr) *fixture {
+	return fixtureWith(t, inventory, "", root...)
+}
+
+// fixtureWith gives the site east some changes.
+func fixtureWith(t *testing.T, inventory, changes string, root ...netip.Addr) *fixture {
 	f := &fixture{second: switchAt + input.Hour}
 	f.start = time.Unix(time.Now().Unix()-f.second, 0)
 	text := strings.NewReplacer("2027-04-01", input.FormatDate(f.start),
 		"bits: 2048}\nkeys", "bits: 2048, rolls: [40d], overlap: 5d}\nkeys").Replace(servicetest.Plan) + `
-sites: [{name: north, share: 50%}, {name: south, share: 25%}, {name: east, share: 25%, propagation: 10m}]
+sites: [{name: north, share: 50%}, {name: south, share: 25%},
+  {name: east, share: 25%, propagation: 10m, changes: [` + changes + `]}]
 limits: {users_failing: 1%, after: 72h}`
 	svc := servicetest.Eager{Cluster: servicetest.New()}
 	svc.Local = service.NewLocal(service.Config{Store: svc.Store, Compute: svc.Coordinator(), ReviewJumps: watch.Review})

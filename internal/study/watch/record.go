@@ -24,6 +24,8 @@ type record struct {
 	// tags has the command's names of keys, and the run's of the others.
 	tags  map[string]string
 	jumps traffic.Standing
+	// sites holds the plan's, with the delays that each has at any time.
+	sites []keyset.Site
 	// saved has only the steps that are saved, and whole has them all.
 	saved, whole *conform.Reference
 }
@@ -59,6 +61,11 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 		return w.Tags[tag] == "" && !slices.Contains(r.plan.KeyNames(), key)
 	})
 	names := importer.KeyNames{Plan: r.plan, Tags: r.tags}
+	timeline, err := keyset.Build(r.plan)
+	if err != nil {
+		return err
+	}
+	r.sites = timeline.Sites
 	r.saved, err = conform.NewReference(names, run.Saved)
 	if err != nil {
 		return err
@@ -97,10 +104,14 @@ func (r *record) phase(now time.Time) (phase int) {
 }
 
 // moment allows a site its time for propagation, unless the record is ahead of the clock, where that would never end.
-func (r *record) moment(site plan.Site, now time.Time) conform.Moment {
+func (r *record) moment(site int, now time.Time) conform.Moment {
 	signed := keyset.Span{From: r.second(now), To: r.second(now)}
-	if !r.plan.Time(signed.To).After(now.Add(time.Minute)) {
-		signed.From -= site.Propagation
+	switch {
+	case r.plan.Time(signed.To).After(now.Add(time.Minute)):
+	case signed.To < r.sites[site].From:
+		signed.From -= r.plan.Sites[site].Propagation
+	default:
+		signed.From = r.sites[site].Newest(signed.To)
 	}
 	return conform.Moment{Now: now, Signed: signed}
 }

@@ -15,7 +15,6 @@ import (
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/study/watch/conform"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -36,14 +35,13 @@ type Answer struct {
 
 // askAll asks every server over each transport, all at once.
 func (r *record) askAll(ctx context.Context, servers []Server, now time.Time) ([]Answer, error) {
-	sites := make([]plan.Site, len(servers))
+	sites := make([]int, len(servers))
 	for i, server := range servers {
 		site, err := traffic.SiteIn(r.plan, server.Site)
 		if err != nil {
 			return nil, err
 		}
-		present := r.plan.SitesAt(r.second(now))
-		sites[i] = append(present, r.plan.Sites[len(present):]...)[site]
+		sites[i] = site
 	}
 	const mostAtOnce, transports = 256, int(keyset.Transports)
 	answers := make([]Answer, len(servers)*transports)
@@ -61,14 +59,15 @@ func (r *record) askAll(ctx context.Context, servers []Server, now time.Time) ([
 	return answers, nil
 }
 
-func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keyset.Transport, now time.Time) Answer {
+func (r *record) askOne(ctx context.Context, s Server, site int, over keyset.Transport, now time.Time) Answer {
 	got, err := ask(ctx, s.Address, over)
 	a := Answer{Server: s, Transport: over.String(), Up: err == nil, Truncated: got.truncated}
 	a.Result = r.saved.Compare(got.SignedSet, got.bytes, r.moment(site, now))
 	if err != nil || got.truncated {
 		a.Bytes, a.Departures = 0, []report.Departure{}
 	}
-	limit := min(site.MaxReply, dns.DefaultMsgSize)
+	present := r.plan.SitesAt(r.second(now))
+	limit := min(append(present, r.plan.Sites[len(present):]...)[site].MaxReply, dns.DefaultMsgSize)
 	a.limit = limit
 	switch {
 	case err != nil:

@@ -15,8 +15,13 @@ import (
 
 // watchingServers returns the second of the plan whose zone each site serves.
 func watchingServers(t *testing.T) (*fixture, *[3]atomic.Int64) {
-	loopback := netip.MustParseAddrPort("127.0.0.1:0")
-	f, served := newFixture(t, loopback.Addr()), new([3]atomic.Int64)
+	return withServers(t, newFixture(t, loopback.Addr()))
+}
+
+var loopback = netip.MustParseAddrPort("127.0.0.1:0")
+
+func withServers(t *testing.T, f *fixture) (*fixture, *[3]atomic.Int64) {
+	served := new([3]atomic.Int64)
 	for i, site := range sites {
 		listener := must.Have(zone.Listen(loopback))
 		t.Cleanup(func() { listener.Close() })
@@ -34,6 +39,18 @@ func TestASiteMayLagForAsLongAsItsPropagation(t *testing.T) {
 	f.expect(t)
 	f.second++
 	f.expect(t, "east signers: stale")
+}
+
+func TestADelayHoldsOnlyForWhatIsSignedInItsTime(t *testing.T) {
+	for change, mayLag := range map[string]bool{"60d20m": false, "59d": true} {
+		f, served := withServers(t, fixtureWith(t, "id\nisp\n", "{at: "+change+", propagation: 2d}", loopback.Addr()))
+		served[2].Store(switchAt - 1)
+		if mayLag {
+			f.expect(t)
+		} else {
+			f.expect(t, "east signers: stale")
+		}
+	}
 }
 
 func TestASiteMayNotBeAhead(t *testing.T) {
