@@ -114,9 +114,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			add(&as)
 		}
 	}
-	if r.OpenPath {
-		d.dateOpenPath(r)
-	}
+	d.dateOpenPath(r)
 }
 
 // field returns a candidate's own value for a resolver's field.

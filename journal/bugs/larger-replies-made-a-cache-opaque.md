@@ -16,4 +16,4 @@ The second candidate says `assumed: [path]`, so the files of `journal --inputs` 
 
 **Tests.** `TestClientsOfACapturedCacheAreInDoubtOnlyWhileItsFragmentsMatter` failed without the fix. `TestLargerRepliesLaterLeaveCapturedCachesAndTheirClientsAlone` passed 1,000 fresh inputs against a root without limits.
 
-**What is left.** With their limits, 1 of 440 such inputs differed, as it could before. The bound on the load adds up all of a resolver's candidates and courses in every phase, so `needed` can double, and a site can lose its room for denials. Curing that means dating the load of a course in the census, the play and the plain scheduler. It errs to the safe side, and a dry run shows a decision that changes. (`TestLargerRepliesLaterLeaveEarlierPhasesTheirRoom`)
+**What was left.** The bound on the load added up both cases in every phase. See [later-fragments-doubled-earlier-load.md](later-fragments-doubled-earlier-load.md).

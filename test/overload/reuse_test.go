@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -113,13 +114,39 @@ func TestReuseAndSideBySidePlaysChangeNoByte(t *testing.T) {
 
 func TestATrailMayHaveCrowdsBeyondItsPhasesNewEnd(t *testing.T) { checkReuse(t, randomCase(49), 49) }
 
+// Each change builds on the last, so a play follows trails that were themselves left along trails.
+func TestStepsThatMoveBackAndForthChangeNoByte(t *testing.T) {
+	t.Parallel()
+	for seed := *firstCase; seed < *firstCase+*cases/3; seed++ {
+		t.Log("case", seed)
+		p, people := storm.Sized(seed, 60).Reshaped(seed).Load(t)
+		random, plans := rand.New(rand.NewPCG(seed, 2)), []*plan.Plan{p}
+		for range 3 * min(len(p.Steps), 1) {
+			p = must.Have(p.Validated())
+			by := 1 + random.Int64N([]int64{2, 600, p.End/8 + 1}[random.IntN(3)])
+			p.Steps[random.IntN(len(p.Steps))].At += by * int64(2*random.IntN(2)-1)
+			if _, err := p.Validated(); err == nil {
+				plans = append(plans, p)
+			}
+			p = plans[len(plans)-1]
+		}
+		checkInTurn(t, plans, people, seed, 1<<14)
+	}
+}
+
 func checkReuse(t *testing.T, c populationtest.Case, seed uint64) {
 	t.Helper()
 	p, people := c.Load(t)
-	random, shelf := rand.New(rand.NewPCG(seed, 1)), new(enginetest.Shelf)
+	random := rand.New(rand.NewPCG(seed, 1))
 	budget := []int64{1 << 8, 1 << 14, 1 << 24}[random.IntN(3)]
-	known := map[engine.Key]bool{}
-	for _, p := range []*plan.Plan{amended(p, random), p, amended(p, random)} {
+	checkInTurn(t, []*plan.Plan{amended(p, random), p, amended(p, random)}, people, seed, budget)
+}
+
+// checkInTurn rehearses some plans with one shelf, and holds each to a fresh run.
+func checkInTurn(t *testing.T, plans []*plan.Plan, people *population.Population, seed uint64, budget int64) {
+	t.Helper()
+	shelf, known := new(enginetest.Shelf), map[engine.Key]bool{}
+	for _, p := range plans {
 		p, err := p.Validated()
 		if err != nil || people.Check(p) != nil {
 			continue

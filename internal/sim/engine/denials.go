@@ -2,12 +2,14 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -95,7 +97,8 @@ func (r *Rehearsal) addDenials(ctx context.Context, c *census.Census) error {
 			fits = min(fits, site.MaxReply)
 		}
 	}
-	if j.root.LargestDenial+keyset.CookieBytes <= fits {
+	needsTCP := func(data root.ZoneData) bool { return data.DenialBytes+keyset.CookieBytes > fits }
+	if !slices.ContainsFunc(j.root.DataSigned, needsTCP) {
 		return nil
 	}
 	users, err := r.denialUsers(ctx)

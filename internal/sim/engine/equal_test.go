@@ -168,7 +168,8 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 				}
 			}
 		}
-		compareLoads(t, want.Loads[phase], phases[phase].Sites)
+		arrived := job.Timeline().Arrived(max(job.Timeline().Phases[phase].To, 1))
+		compareLoads(t, want.Loads[phase][:arrived], phases[phase].Sites)
 	}
 }
 

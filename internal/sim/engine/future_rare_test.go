@@ -74,3 +74,33 @@ groups: [{name: cache, count: 9, software: loud, updates: manual, anchors: [othe
 		t.Error("the plan is refused")
 	}
 }
+
+func TestALaterFreezeReachesNoPhaseThroughAFastClock(t *testing.T) {
+	for _, validity := range []string{"21d", "12d"} {
+		p, pop := populationtest.Case{
+			Plan: `{start: 2030-01-01, end: 120d, keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}},
+zone: {dnskey_ttl: 48h, signature_validity: ` + validity + `, resign_every: 10d, zsk: {algorithm: ED25519}},
+initial: {publish: [K1], sign: [K1]}, sites: [{name: a, propagation: 1m}, {name: b, propagation: 5m}],
+steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 70d, sign: [K2]}, {id: look, at: 90d}]}`,
+			Groups: `groups: [{name: cache, count: 1, software: unbound, clock_offset: 10d, anchors: [K1, K2]},
+{name: client, count: 5, software: unbound, upstream: cache, anchors: [K1, K2]}]`,
+		}.Load(t)
+		if !outcomeOf(t, p, pop, 1).compareWithFuture(t, "a site freezes", 100*input.Day) {
+			t.Error("the plan is refused")
+		}
+	}
+}
+
+func TestRevokingTheLastSignerIsANoGo(t *testing.T) {
+	p, pop := populationtest.Case{
+		Plan: `{start: 2030-01-01, end: 200d, keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}},
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}},
+initial: {publish: [K1], sign: [K1]}, sites: [{name: a, propagation: 1m}, {name: b, propagation: 5m}],
+steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 70d, sign: [K2]}, {id: revoke, at: 110d, revoke: [K2]}],
+limits: {users_failing: 1%, except: [stale-anchor]}}`,
+		Groups: "groups: [{name: old, count: 5, software: resolved}, {name: new, count: 5, software: unbound}]",
+	}.Load(t)
+	if got := outcomeOf(t, p, pop, 1).phases[3]; !isNoGo(got) {
+		t.Error(got.Reason())
+	}
+}

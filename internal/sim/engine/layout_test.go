@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"testing"
@@ -9,13 +8,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -206,7 +203,7 @@ func withLargeReplies(p *plan.Plan, from int64) *plan.Plan {
 	return must.Have(amended.Validated())
 }
 
-// They add a candidate that loses fragments, and so change every phase's key. The next test has a root with limits.
+// They add a candidate that loses fragments, and so change every phase's key.
 func TestLargerRepliesLaterLeaveCapturedCachesAndTheirClientsAlone(t *testing.T) {
 	testsize.Long(t)
 	for seed := *layoutFrom; seed < *layoutFrom+*layoutCases; seed++ {
@@ -214,20 +211,19 @@ func TestLargerRepliesLaterLeaveCapturedCachesAndTheirClientsAlone(t *testing.T)
 			t.Parallel()
 			c := generators[seed%uint64(len(generators))](seed).Captured(seed)
 			p, pop := c.Load(t)
-			p = sweep.Unlimited(p)
 			before := outcomeOf(t, p, pop, seed)
 			last := int(seed) % len(before.phases)
 			from := min(max(before.job.Timeline().Phases[last].To, 1), p.End)
 			for phase, is := range before.under(t, withLargeReplies(p, from)).phases[:last+1] {
-				if was := before.phases[phase]; is.Digest != was.Digest {
-					t.Errorf("%s had %+v, and has %+v, in\n%s", was.Step, was.Counts, is.Counts, c)
+				if diff := cmp.Diff(before.phases[phase], is); diff != "" {
+					t.Errorf("(-before +after):\n%s\nin\n%s", diff, c)
 				}
 			}
 		})
 	}
 }
 
-// The bound on the load counts that candidate's queries in every phase, and then leaves no room for denials.
+// If the bound on the load counted that candidate's queries in every phase, it would leave no room for denials.
 func TestLargerRepliesLaterLeaveEarlierPhasesTheirRoom(t *testing.T) {
 	rows := "id,source,learned,observed_at,tcp,edns,updates,restarts\n"
 	for i := range 100 {
@@ -238,15 +234,9 @@ func TestLargerRepliesLaterLeaveEarlierPhasesTheirRoom(t *testing.T) {
 	p.Sites[0].TCPPerSecond = new(outcomeOf(t, p, people, 1).phases[1].Sites[0].TCP.Needed)
 	before := outcomeOf(t, p, people, 1)
 	was, is := before.phases[1], before.under(t, withLargeReplies(p, p.Steps[1].At)).phases[1]
-	crowded := errors.New("resolvers that validated are in doubt for the load")
-	var wrong error
-	switch {
-	case was.Validates == 100 && is.UnknownCauses["load-not-played"] == 100:
-		wrong = crowded
-	case is.Digest != was.Digest:
-		wrong = fmt.Errorf("the phase had %+v, and has %+v", was.Counts, is.Counts)
+	if diff := cmp.Diff(was, is); diff != "" || was.Validates != 100 {
+		t.Errorf("%d validate (-before +after):\n%s", was.Validates, diff)
 	}
-	known.Issue(t, wrong, crowded)
 }
 
 // The set of step two is over 1,500 bytes, and this program neither shrinks its buffer nor turns to TCP by itself.
@@ -320,6 +310,23 @@ steps: [{id: arrive, at: 603h}, {id: late, at: 640h}]`, overlap)))
 			[]byte("groups: [{name: box, count: 40, software: dnsmasq, site: b}]")))
 		if got := run(t, newJob(t, p, people, 1))[1].Validates; got != want {
 			t.Errorf("with an overlap of %s, %d validate, want %d", overlap, got, want)
+		}
+	}
+}
+
+// The ZSK rolls on day 20, and the site turns slow long after that, or has ceased to be so long before.
+func TestADelayHoldsOnlyForTheRollsInItsTime(t *testing.T) {
+	for _, site := range []string{
+		"changes: [{at: 35d, propagation: 15d}]", "propagation: 15d, changes: [{at: 1d, propagation: 0s}]",
+	} {
+		p, pop := populationtest.Case{
+			Plan: `{start: 2030-01-01, end: 60d, keys: {K1: {algorithm: ED25519}}, initial: {publish: [K1], sign: [K1]},
+zone: {dnskey_ttl: 48h, signature_validity: 40d, resign_every: 10d, zsk: {algorithm: ED25519, rolls: [20d], overlap: 4d}},
+sites: [{name: north}, {name: south, ` + site + `}], steps: [{id: look, at: 10d}], limits: {users_failing: 1%}}`,
+			Groups: "groups: [{name: bank, count: 3, software: unbound}, {name: isp, count: 3, software: bind}]",
+		}.Load(t)
+		if got := outcomeOf(t, p, pop, 1).phases[1]; got.Validates != 6 || len(got.CheckErrors) > 0 {
+			t.Errorf("with %s: %+v %v %v", site, got.Counts, got.Causes, got.CheckErrors)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -218,6 +219,21 @@ func TestAFloodRestsOnTheDrawsBeforeItBegan(t *testing.T) {
 	compare(t, stage, seed)
 }
 
+// The candidate without fragments begins to count midway, in a lottery with the most load.
+func TestCapturedResolversLoadTheRootAsInThePlainScheduler(t *testing.T) {
+	for seed := *firstCase; seed < *firstCase+*cases/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p, people := storm.Any(seed).Captured(seed).Load(t)
+			p.Sites = append(p.Sites, plan.Site{Name: "large", From: new(p.End / 2), Share: input.Whole / 2, MaxReply: 4096})
+			stage := stageOf(must.Have(p.Validated()), people, seed)
+			stage.Threads, stage.Room = 2, 1<<22
+			stage.Lottery = load.Lottery{Number: 1, Most: true}
+			compare(t, stage, seed)
+		})
+	}
+}
+
 func TestALaneThatIsOutIsNotSaturated(t *testing.T) {
 	const seed = 115
 	p, people := populationtest.Changing(seed, 24).Recent().Flooded(seed).Load(t)
@@ -301,7 +317,7 @@ func TestPlaysWithoutFiguresEndAlike(t *testing.T) {
 func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 	t.Helper()
 	root := stage.Root
-	want, err := reference.Hold(t.Context(), root.Planned, stage.Roster, stage.Lottery)
+	want, err := reference.Hold(t.Context(), root.Timeline, stage.Roster, stage.Lottery)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 // Package reference is the scheduler that anyone can read: one queue, every event in
 // time order, nothing skipped. It defines the right answer, and the engine must
-// give the same shares and records. Only tests and benchmarks use it.
+// give the same shares and records. It has no root.Foresight. Only tests and benchmarks use it.
 package reference
 
 import (
@@ -45,7 +45,7 @@ func RehearseUnder(ctx context.Context, t *keyset.Timeline, r *population.Roster
 func hold(
 	ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery, terms load.Terms,
 ) (*Outcome, error) {
-	s := scheduler{world: root.NewWorld(roster.Timeline())}
+	s := scheduler{world: root.NewBlindWorld(roster.Timeline())}
 	s.root = newRootSites(s.world.Timeline, roster.Len(), lottery, terms)
 	return s.finish(ctx, t, roster)
 }

@@ -11,7 +11,7 @@ import (
 
 // IsStrainedBefore reports whether a root that answers everything exceeds a rate or its connections before a second.
 func IsStrainedBefore(ctx context.Context, t *keyset.Timeline, roster *population.Roster, until int64) (bool, error) {
-	s := scheduler{world: root.NewWorld(roster.Timeline())}
+	s := scheduler{world: root.NewBlindWorld(roster.Timeline())}
 	s.root = newRootSites(load.WithoutConnections(s.world.Timeline), roster.Len(), load.Lottery{},
 		load.Terms{AmpleUntil: until})
 	open, opened := make([]load.Rate, len(t.Sites)), make([][]load.Rate, len(t.Sites))

@@ -100,7 +100,7 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 
 // sitesMayBeApart reports whether one may be well behind another by now.
 func (r *Resolver) sitesMayBeApart(now int64) bool {
-	return r.World.AnySlow() || r.reached(now, r.World.FirstFreeze)
+	return len(r.World.Apart) > 0 && r.reached(now, r.World.Apart[0].From)
 }
 
 // meetTooLarge then replaces a valid reply with any that the resolver's path holds up.

@@ -17,7 +17,7 @@ type clock struct {
 	origin int64
 	// jump is how far its elapsed time is ahead until it is set.
 	jump int64
-	// wander is more than it drifts from the origin to the plan's end.
+	// wander is more than it ever drifts. It comes of root.Foresight, and so may only spare work.
 	wander int64
 	// doubt is how far the clocks that a stand-in's stands for may be from it, once they are set.
 	doubt int64
@@ -32,7 +32,7 @@ func newClock(b *population.Behaviour, w *root.World) clock {
 	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB, origin: firstOrigin}
 	c.early, c.late = b.Profile.Skew(w.Validity)
 	if c.driftPPB != 0 {
-		c.wander = abs(c.run(w.End-w.Origin)-(w.End-w.Origin)) + clockRounding
+		c.wander = abs(c.run(w.Foresight.Length)-w.Foresight.Length) + clockRounding
 	}
 	return c
 }

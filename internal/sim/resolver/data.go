@@ -38,9 +38,7 @@ func (r *Resolver) cannotRead(d root.DataState, sites uint64, anchors keyset.Key
 
 // unreadable is cannotRead as things stand.
 func (r *Resolver) unreadable() bool {
-	p := r.profile
-	return (p.NeedsEveryAlgorithm || r.World.ZoneAlgorithms&^p.Algorithms != 0) &&
-		r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
+	return r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
 }
 
 // mayEndUpAt reports whether a behaviour may keep the bogus reply of one of the bad among some sites. One that asks

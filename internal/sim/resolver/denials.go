@@ -48,7 +48,7 @@ func (d denials) outcome(p *profile.Profile) verdict.Cause {
 // denialTrouble returns why no denial reaches the resolver, or NoCause.
 func (r *Resolver) denialTrouble() verdict.Cause {
 	f := &r.forwarding
-	if r.World.LargestDenial > keyset.MaxReplyBytes && r.denialBytes(r.dataSites()) > keyset.MaxReplyBytes {
+	if r.denialBytes(r.dataSites()) > keyset.MaxReplyBytes {
 		return verdict.ResponseTooLarge
 	}
 	if len(r.Upstreams) > 0 && !f.fallenBack && (f.noDenials == verdict.NoCause || !r.behaviour.ForwardFirst) {

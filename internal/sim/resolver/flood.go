@@ -24,7 +24,7 @@ func (r *Resolver) replaceFloods(from int64) {
 	if troubled && r.loadsRoot() {
 		floods = r.ownFloods()
 	}
-	if r.Shares.Lottery.Most && r.life.on && !r.life.crashed && r.Validates() {
+	if r.Shares.Lottery.Most && r.life.on && !r.life.crashed && r.counts() {
 		floods.Doubt = r.floodInDoubt(floods.Home + floods.Retries)
 	}
 	if floods != r.floods {

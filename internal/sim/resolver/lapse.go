@@ -48,9 +48,8 @@ func (r *Resolver) findLapses() {
 		}
 	}
 	b, c := r.behaviour, &r.clock
-	w := r.World.Worlds[len(r.World.Worlds)-1] // It has the widest range of delays.
-	slow := min(c.offset, 0)-c.wander < c.slowestSafe(w, w.Fastest)
-	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(w, max(c.offset, 0)+c.wander) {
+	slow := min(c.offset, 0)-c.wander < c.slowestSafe(r.World, r.World.Foresight.Fastest)
+	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(max(c.offset, 0)+c.wander) {
 		return
 	}
 	var room [4]stage
@@ -201,18 +200,20 @@ func (c *clock) tooNew(w *root.World, b *population.Behaviour) (spans []keyset.S
 // tooOld returns the times in which a clock takes a replaced set for expired, while a cache may still hand that on.
 // A set that has really expired is the signer's fault, and a cache with a dated start leaves nothing to luck.
 func (r *Resolver) tooOld(w *root.World, b *population.Behaviour, c *clock) (spans []keyset.Span) {
-	if !r.mayFindCopiesExpired(w, c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
+	if !r.mayFindCopiesExpired(c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
 		return nil
 	}
 	retry := max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
-	for _, m := range w.Margins {
-		if m.Seconds >= c.offset+c.wander {
-			break
+	for i := range len(w.Sets) - 1 {
+		set, next := &w.Sets[i], &w.Sets[i+1]
+		from := c.accepts(set).To
+		if from >= w.GoneBy(i) {
+			continue
 		}
-		set, next := &w.Sets[m.Set], &w.Sets[m.Set+1]
-		from := max(c.accepts(set).To, next.From+w.Fastest)
+		first, last := w.Reach(keyset.AllSites, next.From)
+		from = max(from, first)
 		lingers := r.lingersAbove(set.TTL, from)
-		to := min(next.From+w.Slowest+lingers, set.Expiration+c.late+1)
+		to := min(last+lingers, set.Expiration+c.late+1)
 		if lingers > 0 && from < min(to, c.accepts(next).To) && to+retry > w.Origin {
 			spans = append(spans, keyset.Span{From: from, To: to + retry})
 		}
@@ -221,8 +222,8 @@ func (r *Resolver) tooOld(w *root.World, b *population.Behaviour, c *clock) (spa
 }
 
 // mayFindCopiesExpired reports whether a clock that is so far ahead can take any cache's copy for expired.
-func (r *Resolver) mayFindCopiesExpired(w *root.World, ahead int64) bool {
-	return len(r.Upstreams) > 0 && ahead > max(w.Margins[0].Seconds, 0)
+func (r *Resolver) mayFindCopiesExpired(ahead int64) bool {
+	return len(r.Upstreams) > 0 && ahead > max(r.World.Foresight.LeastMargin, 0)
 }
 
 // lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL. It counts

@@ -102,7 +102,7 @@ func (r *Resolver) goesToRoot() bool {
 
 // loadsRoot reports whether it is running, and sends any such query.
 func (r *Resolver) loadsRoot() bool {
-	return r.life.on && !r.life.crashed && r.Validates() && r.goesToRoot()
+	return r.life.on && !r.life.crashed && r.counts() && r.goesToRoot()
 }
 
 // rootRoute returns the way that those queries take.

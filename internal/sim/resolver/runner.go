@@ -136,7 +136,7 @@ func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 // It is given its Shape, and until when it keeps its Class.
 func (r *Resolver) Pack(u *Runner, c *Class, s *Shape, now, until int64) bool {
 	t, b := &r.Timers, r.behaviour
-	silent := !r.life.on && len(r.Upstreams) == 0
+	silent := !r.life.on && len(r.Upstreams) == 0 && !r.echoes()
 	if !silent && (!r.runs() || r.Shares.Lottery.Most && r.inDoubt()) {
 		return false
 	}

@@ -118,7 +118,8 @@ func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 // farBehind returns the errors with which a clock usually finds every set too new.
 func (r *Resolver) farBehind() Range {
 	w := r.World
-	return Range{-furthest, r.clock.slowestSafe(w, w.Fastest) - w.ResignEvery - w.Slowest - w.LongestTTL - coarse}
+	oldest := w.ResignEvery + w.Slowest + w.Foresight.LongestTTL
+	return Range{-furthest, r.clock.slowestSafe(w, w.Fastest) - oldest - coarse}
 }
 
 // meetsEnds reports whether, in each signing cycle, signatures end sooner by its clock than its copy would.
@@ -134,9 +135,9 @@ func (r *Resolver) meetsEnds() bool {
 func (r *Resolver) spare() int64 {
 	w := r.World
 	if p := r.profile; !r.tracksKeys() || p.ProbeIgnoresExpiry || p.ProbeUsesCappedTTL {
-		return w.Spare + w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
+		return w.Foresight.Spare + w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
 	}
-	return w.Spare
+	return w.Foresight.Spare
 }
 
 // These are sizes of a clock's error, in seconds. No class has one beyond furthest.

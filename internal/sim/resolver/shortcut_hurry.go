@@ -17,10 +17,10 @@ func (r *Resolver) isHurried() bool {
 	if r.standIn != nil {
 		return r.standIn.hurried
 	}
-	w, c := r.World, &r.clock
-	meetsEnds := r.meetsEnds() || len(r.Upstreams) > 0 && c.offset > w.Spare // Its cache may keep a set for longer.
+	w, c, spare := r.World, &r.clock, r.World.Foresight.Spare
+	meetsEnds := r.meetsEnds() || len(r.Upstreams) > 0 && c.offset > spare // Its cache may keep a set for longer.
 	return meetsEnds && r.allLostPPB == 0 && !r.startsWithWrongClock() &&
-		c.slowestSafe(w, w.Fastest) <= c.offset && c.offset < w.Spare+w.Sets[0].TTL+c.late
+		c.slowestSafe(w, w.Fastest) <= c.offset && c.offset < spare+w.Sets[0].TTL+c.late
 }
 
 // onlyBounds reports whether it is the stand-in of such resolvers.

@@ -64,8 +64,7 @@ func (r *Resolver) straySources() (s straySources) {
 		s.wholeTTL, s.expiredFor = ttl, p.CappedTTL(ttl)
 		s.byClock, s.mends = !keeps, r.life.mends
 	}
-	mayLapse := r.World.EverFrozen != 0 || max(r.clock.offset, 0)+r.clock.wander > r.World.Margins[0].Seconds
-	if mayLapse && r.keepsLapsedSet() {
+	if r.keepsLapsedSet() {
 		s.lapsedFor, s.mends = p.CappedTTL(math.MaxInt32), r.life.mends
 	}
 	s.relay = f.relay
@@ -143,7 +142,7 @@ func (r *Resolver) offerStrays(
 	w, next := r.World, &r.Timers.Strays
 	for ; sites != 0; sites &= sites - 1 {
 		site := &w.Served[bits.TrailingZeros64(sites)]
-		for _, s := range site.Stretches[site.At(now-w.LongestTTL):] {
+		for _, s := range site.Stretches[site.At(w.HeldFrom(now)):] {
 			if s.From >= *next {
 				break
 			}
@@ -192,7 +191,7 @@ func (r *Resolver) wholeTTL() int32 {
 func (r *Resolver) startedOverExpiringSet() bool {
 	w := r.World
 	for i := range w.Served {
-		replaced := w.Served[i].Between(max(r.started-w.LongestTTL, keyset.Always), r.started)
+		replaced := w.Served[i].Between(w.HeldFrom(r.started), r.started)
 		for _, s := range replaced[:len(replaced)-1] {
 			set := &w.Sets[s.Set]
 			if set.Signers != 0 && set.Expiration < s.To+set.TTL && r.started < s.To+r.profile.CappedTTL(set.TTL) {

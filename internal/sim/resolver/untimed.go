@@ -65,9 +65,8 @@ func (c *Account) Keeps(phase int) Kept { return c.Records[phase].keeps }
 func (c *Account) expectHazards(w *root.World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed, c.gaps = c.untimed[:0], keyset.Span{From: keyset.Never, To: keyset.Always}
 	for _, w := range w.Worlds {
-		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries(0, 0)) == 0 && !w.MayDiffer() &&
-			w.LastBadData == keyset.Always
-		if keeperOf == nil || calm && w.Phases[len(w.Phases)-1].Stolen == 0 {
+		calm := len(w.Hazards)+len(w.Leftovers)+len(w.Expiries(0, 0))+len(w.Apart) == 0
+		if keeperOf == nil || calm && w.LastBadData == keyset.Always && !w.Foresight.Theft {
 			continue
 		}
 		if err := c.expectHazardsIn(w, b, cacheAt, keeperOf); err != nil {

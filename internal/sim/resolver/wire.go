@@ -22,6 +22,12 @@ func (r *Resolver) Behaviour() *population.Behaviour { return r.behaviour }
 // Validates reports whether it has any use for the key set at present.
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
 
+// echoes reports whether the lottery counts its queries already, as another candidate's.
+func (r *Resolver) echoes() bool { return r.echo.Contains(r.World.Lasts.From) && r.Shares.Lottery.Most }
+
+// counts reports whether its queries do at present.
+func (r *Resolver) counts() bool { return r.Validates() && !r.echoes() }
+
 // InDoubt reports whether the lottery with the most load counts more for it at present.
 func (r *Resolver) InDoubt() bool { return r.inDoubt() }
 
@@ -37,7 +43,7 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 		Site: uint8(site), Way: g.Sites[site].Reached(way),
 	}
 	switch {
-	case !r.Validates():
+	case !r.counts():
 	case f.try > 0:
 		tries.Weight = f.weight()
 	case f.began != r.countedAt[kind]:
@@ -64,7 +70,7 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 
 // sendsPlainly reports whether a fetch that begins in a second, and is answered at once, sends nothing but one try.
 func (r *Resolver) sendsPlainly(kind Event, began int64) bool {
-	return len(r.Upstreams) == 0 && began != r.countedAt[kind] && r.Validates()
+	return len(r.Upstreams) == 0 && began != r.countedAt[kind] && r.counts()
 }
 
 // sendAnswered is a short way to tell of such fetches at its home, a period apart in a span.

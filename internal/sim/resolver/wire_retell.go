@@ -106,7 +106,7 @@ func alike(a, b *load.Tries) bool {
 // foretell returns how lives go from a restart on, if they leave the State as it is and send only first tries.
 func (t *Reteller) foretell(now int64) Lives {
 	r := t.r
-	if len(r.Upstreams) > 0 || !r.Validates() || t.latest >= now {
+	if len(r.Upstreams) > 0 || !r.counts() || t.latest >= now {
 		return Lives{}
 	}
 	l := Lives{try: r.firstTry(r.route.Way(0, &r.regimeAt(now).Sites[r.route.Home])), asks: true}

@@ -1,6 +1,9 @@
 package resolver
 
 import (
+	"math/bits"
+	"sort"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
@@ -21,10 +24,18 @@ func (r *Resolver) rootSites() uint64 {
 	return r.World.OpenSites
 }
 
-// delays returns the least and the greatest propagation delay of its sites.
+// sitesByDelay returns those whose propagation it goes by. Sites that are all close together count as one.
+func (r *Resolver) sitesByDelay() uint64 {
+	if sites := r.sites(); r.World.AnySlow() && sites != 0 {
+		return sites
+	}
+	return keyset.AllSites
+}
+
+// delays returns the least and the greatest that they have had so far.
 func (r *Resolver) delays() (fastest, slowest int64) {
-	w, sites := r.World, r.sites()
-	if !w.AnySlow() || sites == 0 {
+	w, sites := r.World, r.sitesByDelay()
+	if sites == keyset.AllSites {
 		return w.Fastest, w.Slowest
 	}
 	fastest = keyset.Never
@@ -54,6 +65,20 @@ func (r *Resolver) thawed(moment int64) int64 {
 	return first
 }
 
+// mayHaveFrozenData reports whether each of its sites is frozen, or was less than a TTL ago.
+func (r *Resolver) mayHaveFrozenData(now, ttl int64) bool {
+	sites := r.sites()
+	for rest := sites; rest != 0; rest &= rest - 1 {
+		frozen := r.World.Sites[bits.TrailingZeros64(rest)].Frozen
+		i := sort.Search(len(frozen), func(i int) bool { return now < frozen[i].To+ttl })
+		if i == len(frozen) || !r.reached(now, frozen[i].From) {
+			return false
+		}
+		r.changesAt(frozen[i].To + ttl)
+	}
+	return sites != 0
+}
+
 // watchZoneKeys works out whether the held set will be out of step with the zone's data (RFC 7583 section 3.2.1).
 func (r *Resolver) watchZoneKeys(now int64) {
 	c := &r.cache
@@ -81,13 +106,14 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	dataTTL := r.profile.CappedTTL(w.DataTTL)
 	fastest, slowest := r.delays()
 	ago := slowest + dataTTL
-	if sites := r.sites(); sites != 0 && sites&^w.EverFrozen == 0 { // Otherwise one always has the new data.
-		ago += w.LongestFreeze
+	if r.mayHaveFrozenData(now, dataTTL) {
+		ago = keyset.Never / 2
 	}
 	signed, recently, soon := r.zoneSigned(set, now, ago, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
 	// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
 	if recently {
-		lastOldData := r.thawed(signed.From + slowest)
+		_, reached := w.Reach(r.sitesByDelay(), signed.From)
+		lastOldData := r.thawed(reached)
 		r.thisSet()
 		if !r.reached(now, lastOldData+dataTTL) && (!r.reached(now, lastOldData) || r.started < lastOldData) {
 			matches.From = lastOldData + dataTTL
@@ -95,7 +121,8 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	}
 	if soon { // Data signed by a key that this set does not yet have is served from then on.
 		r.thisSet()
-		matches.To = r.thawed(signed.To + fastest)
+		reached, _ := w.Reach(r.sitesByDelay(), signed.To)
+		matches.To = r.thawed(reached)
 	}
 	return matches
 }
@@ -103,18 +130,16 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 // signedBy returns the time in which the zone's data is signed by a key of a set that the resolver can use.
 // Each algorithm rolls by itself (RFC 7583 section 5).
 func (r *Resolver) signedBy(set *keyset.KeySet) keyset.Span {
-	if r.readsEveryZSK() {
+	if set.From < r.World.UnreadFrom(r.profile) {
 		return keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
 	}
 	return r.World.ZoneSigned(set, r.profile.Algorithms.Has)
 }
 
-func (r *Resolver) readsEveryZSK() bool { return r.World.ZoneAlgorithms&^r.profile.Algorithms == 0 }
-
 // zoneSigned returns signedBy, and whether that began less than so long ago, and ends less than so far ahead.
 func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
 	signed = r.signedBy(set)
-	if r.readsEveryZSK() {
+	if !r.reached(now, r.World.UnreadFrom(r.profile)) {
 		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
 	}
 	r.thisSet()

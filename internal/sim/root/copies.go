@@ -10,12 +10,17 @@ import (
 )
 
 // GoneBy returns when the last copy of a set has left the caches, if no site is stale.
-func (w *World) GoneBy(set int) int64 {
-	if set+1 == len(w.Sets) {
-		return keyset.Never
+func (w *World) GoneBy(set int) int64 { return w.gone[set] }
+
+func (w *World) findGone() (gone []int64) {
+	for i, next := range w.Sets[1:] {
+		gone = append(gone, w.ReachesAll(next.From)+w.Sets[i].TTL)
 	}
-	return w.Sets[set+1].From + w.Slowest + w.Sets[set].TTL
+	return append(gone, keyset.Never)
 }
+
+// HeldFrom returns a moment such that, in a given second, no cache has a copy from before it.
+func (w *World) HeldFrom(now int64) int64 { return max(now-w.longestTTL[w.SetAt(now)], keyset.Always) }
 
 // OldestHeld returns the first of the run of sets that are not gone by a second.
 func (w *World) OldestHeld(now int64) int {
@@ -50,13 +55,13 @@ func (w *World) findRelics() {
 	}
 	for i := 1; i < len(w.Sets); i++ {
 		last, set := &w.Sets[i-1], &w.Sets[i]
-		replaced, gone := set.From+w.Fastest, set.From+w.Slowest
+		replaced, gone := w.Reach(keyset.AllSites, set.From)
 		if last.BadSigners != 0 {
 			add(relic{from: replaced, served: gone, ttl: last.TTL, badSigners: last.BadSigners})
 		}
-		add(relic{from: max(last.ZoneUntil+w.Fastest, replaced), served: gone, ttl: last.TTL})
+		add(relic{from: max(w.ReachesAny(last.ZoneUntil), replaced), served: gone, ttl: last.TTL})
 		if set.ZoneSince != last.ZoneSince {
-			add(relic{from: replaced, served: set.ZoneSince + w.Slowest, ttl: w.DataTTL})
+			add(relic{from: replaced, served: w.ReachesAll(set.ZoneSince), ttl: w.DataTTL})
 		}
 	}
 	slices.SortFunc(w.relics, func(a, b relic) int { return cmp.Compare(a.from, b.from) })

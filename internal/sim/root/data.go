@@ -37,9 +37,6 @@ type DataVersion struct {
 func (w *World) indexData() {
 	signed, versions := w.dataVersions()
 	w.DataSigned = versions
-	for _, version := range versions {
-		w.LargestDenial = max(w.LargestDenial, version.DenialBytes)
-	}
 	moments := w.tcpGapEdges()
 	for i := range w.Sites {
 		site := &w.Sites[i]
@@ -96,6 +93,30 @@ func (w *World) dataVersions() (signed []int64, versions []ZoneData) {
 		}
 	}
 	return signed, versions
+}
+
+// A debut is when the first zone-signing key of an algorithm is published or signs.
+type debut struct {
+	algorithm uint8
+	at        int64
+}
+
+func (w *World) noteDebut(key keyset.ZoneKey) {
+	at := min(key.Published.From, key.Signing.From)
+	if !slices.ContainsFunc(w.debuts, func(d debut) bool { return d.algorithm == key.Algorithm && d.at <= at }) {
+		w.debuts = append(w.debuts, debut{key.Algorithm, at})
+	}
+}
+
+// UnreadFrom returns the first of an algorithm that a program lacks, or keyset.Never.
+func (w *World) UnreadFrom(p *profile.Profile) int64 {
+	from := keyset.Never
+	for _, d := range w.debuts {
+		if !p.Algorithms.Has(d.algorithm) {
+			from = min(from, d.at)
+		}
+	}
+	return from
 }
 
 // DataState is how the zone's data stands for a program at some moment.

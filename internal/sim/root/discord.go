@@ -57,14 +57,14 @@ func (w *World) findDiscord() []keyset.Span {
 func (w *World) findQuarrels() {
 	for _, span := range w.Discord {
 		first := &w.Sets[w.Served[0].SetAt(span.From)]
-		alike, harmless := true, true
+		alike, harmless, apart := true, true, len(w.Apart) > 0 && w.Apart[0].From < span.To
 		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
 		for site := range w.Served {
 			for _, s := range w.Served[site].Between(span.From, span.To-1) {
 				set := &w.Sets[s.Set]
 				alike = alike && set.SameKeys(first)
 				harmless = harmless && set.Inception <= max(s.From, span.From)-OrdinaryError &&
-					set.Expiration >= min(s.To, span.To)+OrdinaryError && (!w.MayDiffer() || set.Bytes == first.Bytes)
+					set.Expiration >= min(s.To, span.To)+OrdinaryError && (!apart || set.Bytes == first.Bytes)
 				lasting, vouchers = lasting&set.Published&^set.Revoked, append(vouchers, set.Signers)
 			}
 		}
@@ -97,28 +97,44 @@ type Expiry struct {
 }
 
 // Expiries lists them for a clock that may be so far ahead, and a fetcher that may take a set so late after its expiry.
+// Those count from when the sites are Apart.
 func (w *World) Expiries(ahead, late int64) []Expiry {
-	if ahead+late == 0 || !w.MayDiffer() {
+	if ahead+late == 0 || len(w.Apart) == 0 {
 		return w.expiries
 	}
-	return w.findExpiries(ahead, late)
+	return append(w.findExpiries(ahead, late, w.Apart[0].From), w.expiries...)
 }
 
-// MayDiffer reports whether any site is ever well behind another.
-func (w *World) MayDiffer() bool { return w.AnySlow() || w.EverFrozen != 0 }
+func (w *World) findApart() []keyset.Span {
+	from := keyset.Never
+	for _, site := range w.Sites {
+		if len(site.Frozen) > 0 {
+			from = min(from, site.Frozen[0].From)
+		}
+	}
+	if w.AnySlow() {
+		from = keyset.Always
+	} else if from == keyset.Never {
+		return nil
+	}
+	return []keyset.Span{{From: from, To: keyset.Never}}
+}
 
-// findExpiries lists those whose copy can be fetched in the time of this layout.
-func (w *World) findExpiries(ahead, late int64) (expiries []Expiry) {
+// findExpiries lists those whose copy can be fetched in the time of this layout, and from some moment on.
+func (w *World) findExpiries(ahead, late, since int64) (expiries []Expiry) {
 	for site, served := range w.Served {
 		for _, s := range served.Stretches {
 			set := &w.Sets[s.Set]
 			fetched, from := min(s.To, set.Expiration+1+late, w.Lasts.To), set.Expiration+1-ahead
-			first := max(min(fetched, from)-1, s.From, w.Lasts.From)
+			first := max(min(fetched, from)-1, s.From, w.Lasts.From, since)
 			if first >= fetched || first+set.TTL < from || first >= from+late {
 				continue
 			}
-			if behind, next := keyset.Within(w.Discord, first); behind || next < min(fetched, from+late) {
-				expiries = append(expiries, Expiry{keyset.Span{From: from, To: fetched + set.TTL}, site})
+			if behind, next := keyset.Within(w.Discord, first); !behind {
+				first = next
+			}
+			if first < min(fetched, from+late) { // The doubt begins no sooner than the sites differ.
+				expiries = append(expiries, Expiry{keyset.Span{From: max(from, first), To: fetched + set.TTL}, site})
 			}
 		}
 	}

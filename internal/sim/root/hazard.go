@@ -52,7 +52,7 @@ func (w *World) findHazards() (hazards []Hazard) {
 	for i := 1; i < len(w.Sets); i++ {
 		hazards = append(hazards, w.setbacks(i, faults)...)
 		if last := &w.Sets[i-1]; last.ZoneUntil < w.GoneBy(i-1) {
-			served := keyset.Span{From: last.From, To: w.Sets[i].From + w.Slowest}
+			served := keyset.Span{From: last.From, To: w.ReachesAll(w.Sets[i].From)}
 			hazards = append(hazards, Hazard{Span: served, Lingers: last.TTL, Stale: true, StaleFrom: last.ZoneUntil})
 		}
 		if h := w.earlyDrop(i); h.From < h.To {
@@ -123,7 +123,7 @@ func (w *World) setbacks(i int, faults []Hazard) (setbacks []Hazard) {
 		}
 		setbacks = append(setbacks, Hazard{
 			Span: keyset.Span{From: since, To: set.From}, Lingers: last.TTL, SetsBack: SignersOf(set),
-			Published: since, Takeover: set.From + w.Fastest, Leeway: w.Slowest + max(last.TTL, 2*input.Hour),
+			Published: since, Takeover: w.ReachesAny(set.From), Leeway: w.Slowest + max(last.TTL, 2*input.Hour),
 			Before: phase - 1, Arrivals: arrivals,
 		})
 	}
@@ -136,7 +136,7 @@ func (w *World) setbacks(i int, faults []Hazard) (setbacks []Hazard) {
 			if span.Contains(h.From) && span.To-span.From < 2*last.TTL && set.From < pendingUntil {
 				h.To = min(h.To, span.To)
 				h.SetsBack, h.Published = SignersOf(set), since
-				h.Takeover = set.From + w.Fastest
+				h.Takeover = w.ReachesAny(set.From)
 				setbacks = append(setbacks, h)
 			}
 		}
@@ -149,7 +149,8 @@ func (w *World) briefChange(i int) (h Hazard, brief bool) {
 	last, set := &w.Sets[i-1], &w.Sets[i]
 	met := w.GoneBy(i - 1)
 	phase := w.phaseOf(set)
-	h = Hazard{Span: keyset.Span{From: set.From + w.Fastest, To: met}, Bytes: set.Bytes, Grown: set.Bytes > last.Bytes}
+	meeting := keyset.Span{From: w.ReachesAny(set.From), To: met}
+	h = Hazard{Span: meeting, Bytes: set.Bytes, Grown: set.Bytes > last.Bytes}
 	if SignersOf(last)&^SignersOf(set) != 0 && phase > 0 {
 		h.Signers, h.Before = SignersOf(set), phase-1
 	}
@@ -161,7 +162,7 @@ func (w *World) briefChange(i int) (h Hazard, brief bool) {
 			break
 		}
 		if h.Signers != 0 && SignersOf(&next) != h.Signers || h.Grown && next.Bytes < set.Bytes {
-			h.To = max(met, next.From+w.Slowest+set.TTL)
+			h.To = max(met, w.ReachesAll(next.From)+set.TTL)
 			return h, true
 		}
 	}

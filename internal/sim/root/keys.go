@@ -83,12 +83,13 @@ func (w *World) PublishedSince(keys keyset.Keys, era int) int64 {
 }
 
 // LeftBehindIn returns the era whose step left some keys behind, given a set that none of them signs.
+// That is the first with another signer, or the set's own if none has come yet.
 func (w *World) LeftBehindIn(held keyset.Keys, set int32) int {
 	era := int(w.EraOf[set])
 	for era > 0 && SignersOf(w.Eras[era-1])&held == 0 {
 		era--
 	}
-	for SignersOf(w.Eras[era]) == 0 {
+	for era < int(w.EraOf[set]) && SignersOf(w.Eras[era]) == 0 {
 		era++
 	}
 	return era

@@ -18,10 +18,14 @@ func NewWorld(t *keyset.Timeline) *World {
 		own.Sites = layout.Sites
 		all[i] = indexWorld(&own)
 		all[i].Worlds, all[i].Lasts = all, layout.Span
-		all[i].LastBadData, all[i].expiries = keyset.Always, all[i].findExpiries(0, 0)
+		all[i].LastBadData, all[i].expiries = keyset.Always, all[i].findExpiries(0, 0, keyset.Always)
 		if i > 0 {
 			all[i].succeed(all[i-1])
 		}
+	}
+	foresight := all[0].foresee()
+	for _, w := range all {
+		w.Foresight = foresight
 	}
 	return all[0]
 }

@@ -17,20 +17,17 @@ type rift struct {
 }
 
 func (w *World) findRifts() {
-	w.FirstFreeze = keyset.Never
 	for i := range w.Sites {
 		site := &w.Sites[i]
 		if site.Share > 0 {
 			w.OpenSites |= 1 << i
 		}
 		add := func(stale keyset.Span, signed, ttl int64) {
-			if from := max(stale.From, signed+w.Fastest); from < stale.To+ttl && from < w.End {
+			if from := max(stale.From, w.ReachesAny(signed)); from < stale.To+ttl && from < w.End {
 				w.rifts = append(w.rifts, rift{keyset.Span{From: from, To: stale.To}, i, ttl})
 			}
 		}
 		for _, frozen := range site.Frozen {
-			w.LongestFreeze = max(w.LongestFreeze, frozen.To-frozen.From)
-			w.FirstFreeze, w.EverFrozen = min(w.FirstFreeze, frozen.From), w.EverFrozen|1<<i
 			set := &w.Sets[w.SetAt(site.Newest(frozen.From-1))]
 			add(frozen, set.ZoneUntil, set.TTL)
 		}

@@ -1,18 +1,14 @@
 package root
 
 import (
-	"cmp"
-	"slices"
-
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 )
 
 // World is a timeline, indexed for the questions that resolvers ask. It is safe for concurrent use.
 type World struct {
 	*keyset.Timeline
-	Planned *keyset.Timeline
+	Foresight Foresight
 	// Worlds has that of each layout, and Lasts is the time of this one.
 	Worlds []*World
 	Lasts  keyset.Span
@@ -49,37 +45,30 @@ type World struct {
 	expiries   []Expiry
 	rifts      []rift
 	relics     []relic
-	// LongestTTL is that of any key set.
-	LongestTTL int64
+	// gone holds GoneBy of each set, and longestTTL that of any set up to it.
+	gone, longestTTL []int64
 	// Servers describes each site, and OpenServers each kind among those that have a share.
 	Servers, OpenServers []Server
 	// DataSigned holds each version of the zone's data, and DataEras which the sites serve when.
 	DataSigned []ZoneData
 	DataEras   []DataEra
-	// LargestDenial is that of any version, in bytes.
-	LargestDenial int
 	// Ailing holds the times in which some site is out, or serves a set that is unsound or has expired.
 	Ailing  []keyset.Span
 	Hazards []Hazard
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
 	badData [][]keyset.Span
-	// OpenSites has a bit for each site that has a share, and EverFrozen for each that is frozen at any time.
-	OpenSites, EverFrozen uint64
-	// LongestFreeze is that of any site, and FirstFreeze when the first begins, or keyset.Never.
-	LongestFreeze, FirstFreeze int64
+	// OpenSites has a bit for each site that has a share.
+	OpenSites uint64
+	// Apart holds the time from when one site may be well behind another, if ever.
+	Apart []keyset.Span
 	// Sizes holds the size of the sets as they are signed, each time it changes, and sizeOf each set's place there.
 	Sizes  []Size
 	sizeOf []int32
-	// ZoneAlgorithms holds those of all the zone-signing keys.
-	ZoneAlgorithms profile.Algorithms
-	// Cosigning holds the time of each of those that signs the key set too.
+	debuts []debut
+	// Cosigning holds the time of each zone-signing key that signs the key set too.
 	Cosigning []keyset.Span
-	// Fastest and Slowest are propagation delays, and Validity is the life of any signature.
+	// Fastest and Slowest bound the propagation delays so far, and Validity is the life of any signature.
 	Fastest, Slowest, Validity int64
-	// Spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
-	Spare int64
-	// Margins holds that time for each set that is replaced, the least first. The last is keyset.Never.
-	Margins []Margin
 }
 
 // A Size is that of the key sets which are signed in a span.
@@ -109,7 +98,7 @@ const NoSet = -1
 const blockBits = 16
 
 func indexWorld(t *keyset.Timeline) *World {
-	w := &World{Timeline: t, Planned: t, Unloaded: load.Alone(t), Fastest: keyset.Never}
+	w := &World{Timeline: t, Unloaded: load.Alone(t), Fastest: keyset.Never}
 	w.Validity = t.Sets[0].Expiration - t.Sets[0].Inception
 	for i, site := range t.Sites {
 		w.Fastest, w.Slowest = min(w.Fastest, site.Soonest), max(w.Slowest, site.Propagation)
@@ -121,12 +110,14 @@ func indexWorld(t *keyset.Timeline) *World {
 		}
 		return len(t.Sets) - 1, keyset.Never
 	})
+	var longestTTL int64
 	for i := range t.Sets {
 		set := &t.Sets[i]
 		if i == 0 || !set.SameKeys(&t.Sets[i-1]) {
 			w.Eras, w.FirstOfEra = append(w.Eras, set), append(w.FirstOfEra, int32(i))
 		}
-		w.EraOf, w.LongestTTL = append(w.EraOf, int32(len(w.Eras)-1)), max(w.LongestTTL, set.TTL)
+		longestTTL = max(longestTTL, set.TTL)
+		w.EraOf, w.longestTTL = append(w.EraOf, int32(len(w.Eras)-1)), append(w.longestTTL, longestTTL)
 		if i == 0 || set.Bytes != t.Sets[i-1].Bytes {
 			if i > 0 {
 				w.Sizes[len(w.Sizes)-1].To = set.From
@@ -135,8 +126,7 @@ func indexWorld(t *keyset.Timeline) *World {
 		}
 		w.sizeOf = append(w.sizeOf, int32(len(w.Sizes)-1))
 	}
-	w.Margins = w.findMargins()
-	w.Spare = w.Margins[len(w.Margins)/2].Seconds
+	w.gone, w.Apart = w.findGone(), w.findApart()
 	w.Discord, w.OneSiteOut = w.findDiscord(), w.findOutages()
 	w.findRifts()
 	w.findQuarrels()
@@ -148,27 +138,12 @@ func indexWorld(t *keyset.Timeline) *World {
 	w.indexServers()
 	w.indexData()
 	for _, key := range t.ZoneKeys {
-		w.ZoneAlgorithms |= 1 << key.Algorithm
+		w.noteDebut(key)
 		if key.SignsKeySet {
 			w.Cosigning = append(w.Cosigning, key.Signing)
 		}
 	}
 	return w
-}
-
-// A Margin is the time that a set's signatures have beyond the TTL when it is last served.
-type Margin struct {
-	Seconds int64
-	Set     int
-}
-
-func (w *World) findMargins() []Margin {
-	margins := []Margin{{Seconds: keyset.Never}}
-	for set := range len(w.Sets) - 1 {
-		margins = append(margins, Margin{w.Sets[set].Expiration - w.GoneBy(set), set})
-	}
-	slices.SortFunc(margins, func(a, b Margin) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	return margins
 }
 
 func indexServed(t *keyset.Timeline, served func(at int64) (set int, until int64)) (s Served) {
@@ -195,7 +170,6 @@ func (s *Served) At(now int64) int {
 // SetAt returns the set of a second.
 func (s *Served) SetAt(now int64) int32 { return s.Stretches[s.At(now)].Set }
 
-// Between returns the stretches from one moment to a later one.
 // Between returns the stretches from that of one second to that of another.
 func (s *Served) Between(from, to int64) []Stretch { return s.Stretches[s.At(from) : s.At(to)+1] }
 

@@ -1,0 +1,19 @@
+# Keeping a phase from its future
+
+**The problem.** A phase's key covers the plan up to that phase's end, but a resolver is simulated once for all phases, against one `World`. Three times now, a rule has read a value of the whole plan: [the key's omissions](bugs/phase-key-omits-what-decides-it.md), a later TTL and a drifting clock, and [a later freeze](bugs/later-freeze-changed-earlier-phases.md). Most began as a filter that spared work, and were not quite exact. Nothing could show that: the plain scheduler shares the rules, and so had the same filters.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| Compute each phase from a plan that is cut at its end | It multiplies the work by about half the number of phases, and a play would have to begin again for each. Not built. |
+| A World for each phase, entered by a Life event as a layout is | Races, hold-downs' leeways, helpers and ZSK rolls set timers at a fetch by what comes next. Each would have to be worked out again at every step. Not built. |
+| Put the values into the key | Two results under one key would cease, but a later freeze would still change an earlier phase, and supersede its seal. |
+
+**Chosen.** The World has no value of the whole plan any more, apart from one struct that the plain scheduler does without.
+
+- `EverFrozen`, `LongestFreeze`, `FirstFreeze`, `MayDiffer`, `LongestTTL`, `Margins`, `LargestDenial` and `ZoneAlgorithms` are gone. What a rule needs of them it asks for a given second.
+- `root.Foresight` holds the bounds that only spare work: the plan's length, from which a clock's `wander` follows, the least margin and the least delay. The plain scheduler's World has the bounds that hold for every plan. So a filter that is not exact makes the schedulers disagree, in any of the tests that compare them.
+- A test goes through the World's fields by reflection. Any that is no list must be the same for two plans with different futures, so the next such value fails at once.
+
+**What this does not give.** The lists, such as the sets and the hazards, still run to the plan's end, and a rule can index past its second. That is guarded only by tests. `TestAPhaseIsTheSameWithoutAFutureAndWithAny` strips all of a plan's future, and compares that with a future in which half of all that can happen does. Its inputs have clocks near the signatures' margins and sites that are close together, which the older generators seldom drew together.
