@@ -1,6 +1,7 @@
 package conform_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -79,6 +80,15 @@ func TestEachDepartureIsFound(t *testing.T) {
 		for _, names := range []importer.KeyNames{byTags, byKeys} {
 			if got, result := compare(names, file, c.served); got != c.want || len(result.Doubts) > 0 {
 				t.Errorf("%s: got %+v", name, result)
+			}
+		}
+	}
+	for usual, odd := range map[string][]string{"256 3": {"384 3", "0 3", "256 2"}, "257 3": {"1 3", "259 3"}} {
+		for _, fields := range odd {
+			file := bytes.ReplaceAll(must.Have(z.File(0)), []byte("DNSKEY\t"+usual), []byte("DNSKEY\t"+fields))
+			_, result := compare(byKeys, file, 0)
+			if !strings.Contains(fmt.Sprint(result.Departures), "which no key of a plan has") {
+				t.Errorf("with %s: got %+v", fields, result)
 			}
 		}
 	}

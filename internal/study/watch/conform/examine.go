@@ -51,6 +51,11 @@ func (r *Reference) examine(set importer.SignedSet, now time.Time) *examined {
 	unverified := slices.Clone(set.Signatures)
 	for _, record := range set.Keys {
 		k := r.identify(record)
+		if !isUsual(record) {
+			message := fmt.Sprintf("key %d has the flags %d and the protocol %d, which no key of a plan has",
+				record.KeyTag(), record.Flags, record.Protocol)
+			e.faults = append(e.faults, report.Departure{Kind: "keys", Message: message})
+		}
 		unverified = slices.DeleteFunc(unverified, func(sig *dns.RRSIG) bool {
 			verifies := e.verifies(sig, record, response.Answer)
 			if verifies {
@@ -75,6 +80,13 @@ func (r *Reference) examine(set importer.SignedSet, now time.Time) *examined {
 	wire, _ := response.SetEdns0(dns.DefaultMsgSize, true).Pack() // What cannot be packed has not verified either.
 	e.bytes = len(wire)
 	return e
+}
+
+// isUsual reports whether a record is a zone-signing key, or a key-signing key with or without the revoke bit.
+// Any other verifies nothing (RFC 4034 section 2.1, RFC 5011 section 2.1), or has another tag and digest.
+func isUsual(record *dns.DNSKEY) bool {
+	const dnssec = 3
+	return record.Protocol == dnssec && (record.Flags == dns.ZONE || record.Flags&^dns.REVOKE == dnskey.KSK)
 }
 
 func (r *Reference) identify(record *dns.DNSKEY) key {
