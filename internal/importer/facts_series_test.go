@@ -119,7 +119,9 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(vouched(75))},
 			[2]standing{inDoubt, well}},
 		"none taken, and an image": {
-			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW")), missing, bothVouched}, [2]standing{well, well}},
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW")), bothVouched}, [2]standing{well, well}},
+		"none taken, a file that is missing, and an image": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW")), missing, bothVouched}, [2]standing{inDoubt, well}},
 		"an undated mend undone": {
 			[]hostCopy{fixed(20, "OLD"), undated(fixed(70, "NEW")), undated(fixed(75, "OLD"))},
 			[2]standing{failing, failing}},

@@ -197,7 +197,7 @@ func judged(roster *population.Roster) map[string]population.Resolver {
 			b := &r.Behaviours[j]
 			*b = *b.At(keyset.Never)
 			b.SeenBefore, b.Only = nil, keyset.Span{}
-			b.Retimed = keyset.Span{}
+			b.Retimed, b.Believed = keyset.Span{}, keyset.Span{}
 			if b.Validation == population.Off { // It has no use for keys.
 				b.Anchors, b.Learned = 0, nil
 				b.HasLearned, b.AnchorsAsDS = false, false

@@ -64,18 +64,21 @@ func (b *binder) cell(field int, encoded string) (ref, *flaw) {
 }
 
 func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
+	within := func(refOf func(int) ref, fields ...int) {
+		for _, f := range fields {
+			if err == nil {
+				err = value.Within(value.FieldNames[f], b.checkSchedules(f, refOf(f)))
+			}
+		}
+	}
 	switch {
 	case !b.roster.planned || b.roster.saved:
 	case field == value.Restarts || field == value.Offline:
 		return b.checkEvents(r, b.roster.simulated)
 	case field == value.Candidates:
-		b.items(r, func(c *term) {
-			for _, f := range []int{value.Restarts, value.Offline} {
-				if err == nil {
-					err = value.Within(value.FieldNames[f], b.checkSchedules(f, c.field(f)))
-				}
-			}
-		})
+		b.items(r, func(c *term) { within(c.field, value.Restarts, value.Offline) })
+	case field == value.KnownBefore:
+		b.items(r, func(e *term) { within(e.formerField, value.Restarts, value.Offline, value.Candidates) })
 	}
 	return err
 }

@@ -76,8 +76,14 @@ func (d *drawing) rewind(b *Behaviour, candidate int, v *course) (changes []life
 		return nil
 	}
 	latest := *b
-	if v.risk != (keyset.Span{}) && b.Updates == Automatic {
+	switch {
+	case v.risk == keyset.Span{}:
+	case b.Updates == Automatic:
 		changes = d.relearn(b, v.risk)
+	case b.AnchorRefresh.Every > 0 && d.mayForget(v.risk): // What was seen may have been fetched.
+		seen := b.LastSeen()
+		b.ForgetLooks(keyset.Always, d.roster.timeline.InitialSigners)
+		b.Confirmed, b.ConfirmedAt = true, seen // That still outranks promises.
 	}
 	for _, f := range value.Changeable {
 		to, since := &latest, keyset.Never
@@ -87,6 +93,9 @@ func (d *drawing) rewind(b *Behaviour, candidate int, v *course) (changes []life
 			d.as(recipe).settings(from)
 			if order := cmp.Compare(to.Harm(f), from.Harm(f)); order != 0 {
 				at := v.timeOfChange(f, e.at, min(e.changedBy, since), order > 0)
+				if !e.isDated && at <= e.at+1 { // It may never have had that value.
+					continue
+				}
 				changes = append(changes, life.Change{At: at, Field: f, To: to})
 				b.SetExactly(f, from)
 			}
@@ -114,6 +123,8 @@ func (t timing) timeOfChange(field int, since, by int64, worsens bool) int64 {
 type earlierValue struct {
 	at, changedBy int64
 	value         ref
+	// isDated is unset if the first date is only the plan's start.
+	isDated bool
 }
 
 // earlierValues returns those of one field, from the latest back. Equal numbers are one ref.
@@ -135,7 +146,7 @@ func (d *drawing) earlierValues(list place, field int) (values []earlierValue) {
 				own = known.value
 			}
 		}
-		values = append(values, earlierValue{at, max(by, at+1), own})
+		values = append(values, earlierValue{at, max(by, at+1), own, d.child(entry, value.EarlierAt).given()})
 	}
 	slices.SortStableFunc(values, func(x, y earlierValue) int { return cmp.Compare(y.at, x.at) })
 	return slices.CompactFunc(values, func(x, y earlierValue) bool { return x.at == y.at })

@@ -188,6 +188,9 @@ func (d *Difference) noteLeaver(s *Shard, i int, room *Resolver) {
 // compareRow takes a resolver that is the i-th of one reader, and the j-th of a later one.
 func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, room *Resolver) {
 	differing := was.differing(i, is, j)
+	if was.isDerived() || is.isDerived() { // Former rows follow from the facts, which are compared too.
+		differing &^= 1 << value.KnownBefore
+	}
 	if differing&groupBit != 0 {
 		id := string(is.AppendID(nil, j))
 		d.Caches = d.Caches || was.roster.isCache(id) || is.roster.isCache(id)

@@ -89,10 +89,10 @@ func (r *Roster) firstDate() (int64, error) {
 	return all.After(r.start), err
 }
 
-// earliestIn bounds the times in some columns.
+// earliestIn bounds the times in some columns. Former rows do not count, so that they redraw nobody's timers.
 func earliestIn(columns *store.Columns) *value.Earliest {
 	earliest := value.Undated
-	for f := range columns {
+	for f := range columns[:value.KnownBefore] {
 		for _, encoded := range columns[f].Values {
 			earliest.Add(value.Fields[f].Kind, encoded)
 		}

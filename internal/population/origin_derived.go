@@ -98,7 +98,7 @@ func earliestOf(world *facts.World, record facts.Record) value.Earliest {
 	earliest := value.Undated
 	if record.Exists() {
 		for f, encoded := range world.Derive(record).Row {
-			if encoded != "" {
+			if encoded != "" && f != value.KnownBefore {
 				earliest.Add(value.Fields[f].Kind, encoded)
 			}
 		}

@@ -48,7 +48,7 @@ type Population struct {
 // Fields returns the names of the fields that a group or an inventory's row may have.
 func Fields() []string {
 	return slices.DeleteFunc(slices.Clone(value.FieldNames), func(name string) bool {
-		return value.Provenance&(1<<slices.Index(value.FieldNames, name)) != 0
+		return value.OnlyInRows&(1<<slices.Index(value.FieldNames, name)) != 0
 	})
 }
 

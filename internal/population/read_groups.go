@@ -85,7 +85,7 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 		count.Check(inventory.TooManyResolvers())
 	}
 	for f, fieldName := range value.FieldNames {
-		if value.Provenance&(1<<f) == 0 {
+		if value.OnlyInRows&(1<<f) == 0 {
 			g.fields[f] = value.FromYAML(fields.Get(fieldName))
 		}
 	}

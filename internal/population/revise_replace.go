@@ -182,7 +182,8 @@ func (r *Roster) remainingIn(i int, updated map[string]updatedRow) (map[string]f
 // overruled returns the fields for which a row gives a value that a record neither began with nor has now, and that
 // would not stand beside its facts.
 func (r *Roster) overruled(was facts.Record, row *facts.Row) value.FieldSet {
-	const derivedOnly = 1<<value.Assumed | 1<<value.SettingsBefore | 1<<value.SeenBefore | 1<<value.ObservedAt
+	const derivedOnly = 1<<value.Assumed | 1<<value.SettingsBefore | 1<<value.SeenBefore | 1<<value.ObservedAt |
+		1<<value.KnownBefore
 	first := cmp.Or(was.Registered, &facts.Row{Group: facts.DefaultGroup})
 	if *first == *row {
 		return 0

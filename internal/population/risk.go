@@ -83,7 +83,7 @@ func (d *drawing) numberOf(field int, r ref) int64 {
 
 // isRisky reports whether a change is, for the setup that is being drawn.
 func (d *drawing) isRisky(field int, c shift) bool {
-	forgets := d.mayBe(value.State, c.gap, func(state int64) bool { return State(state) != Kept })
+	forgets := d.mayForget(c.gap)
 	helper, replaces := d.anchorRefresh(), field == value.Software && d.programOf(c.from) != d.programOf(c.to)
 	switch {
 	case !restarts(field, c):
@@ -101,6 +101,11 @@ func (d *drawing) isRisky(field int, c shift) bool {
 		return true
 	}
 	return forgets || replaces
+}
+
+// mayForget reports whether a restart in a gap may lose its state.
+func (d *drawing) mayForget(gap keyset.Span) bool {
+	return d.mayBe(value.State, gap, func(state int64) bool { return State(state) != Kept })
 }
 
 func (d *drawing) software() *profile.Profile { return d.roster.profiles[d.fieldOr(value.Software, 0)] }

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/keyset"
 )
 
 func TestAnOutlineShowsAndLeadsToWhatDrawGives(t *testing.T) {
@@ -28,7 +29,7 @@ func TestAnOutlineShowsAndLeadsToWhatDrawGives(t *testing.T) {
 		for i := range min(shard.Len(), 60) {
 			shard.Draw(i, &want)
 			shard.Outline(i, &got)
-			if diff := cmp.Diff(want, got, whole, early); diff != "" {
+			if diff := cmp.Diff(withoutForecasts(want), withoutForecasts(got), whole, early); diff != "" {
 				t.Fatalf("seed %d, resolver %d, in outline: %s", seed, i, diff)
 			}
 			if i%3 == 0 {
@@ -40,6 +41,15 @@ func TestAnOutlineShowsAndLeadsToWhatDrawGives(t *testing.T) {
 			}
 		}
 	}
+}
+
+// withoutForecasts leaves out what takes the looks to draw, and those come with the schedules.
+func withoutForecasts(r population.Resolver) population.Resolver {
+	r.Behaviours, r.Changing = slices.Clone(r.Own()), false
+	for k := range r.Behaviours {
+		r.Behaviours[k].Believed = keyset.Span{}
+	}
+	return r
 }
 
 func TestRowsAreSortedAndKeepTheirCellsHoweverAlikeTheirIDs(t *testing.T) {

@@ -9,6 +9,6 @@
 **Fix.** It applies only since the last start before that hold-down: a birth, restart, install, mend or return.
 Another tester then found that an owner or a helper restarts it too, at a time that no observation shows. So it does not apply with `repair_after` or `anchor_refresh.every`.
 
-**Test.** `TestAHoldDownAfterARestartDoesNotDisproveAStall`.
+**Test.** `TestALaterHoldDownDoesNotDisproveAStall`.
 
 **Cost.** Within model 4.

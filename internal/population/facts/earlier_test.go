@@ -45,7 +45,8 @@ func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
 		{"off at some time", unbound, []string{seen + "150d,enforcing", seen + "180d,off"}, "unknown fails"},
 		{"a correction of the same date", seen + "110d,off", []string{seen + "110d,enforcing"}, healthy},
 		{"one without a date", seen + "110d,off", []string{"id,validation\na,enforcing"}, healthy},
-		{"one of a row without a date", "id,validation\na,off", []string{seen + "150d,enforcing"}, healthy},
+		{"one without a date, of a row without", "id,validation\na,off", []string{"id,validation\na,enforcing"}, healthy},
+		{"a row without a date", "id,validation\na,off", []string{seen + "150d,enforcing"}, "unknown validates"},
 		{"a firewall that is opened", narrow, []string{wall + "110d,false", wall + "150d,true"}, mended},
 		{"in time", narrow, []string{wall + "50d,false", wall + "90d,true"}, healthy},
 		{"files that show no firewall", narrow,
@@ -192,8 +193,15 @@ func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
 	if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
 		t.Errorf("it %s", got)
 	}
-	if got := verdicts(t, after(t, unbound, doubt, later)); got != healthy {
+	if got := verdicts(t, after(t, unbound, doubt, later)); got != "unknown validates" {
 		t.Errorf("a better copy leaves it %s", got)
+	}
+	if got := verdicts(t, after(t, unbound, doubt, later, "-"+doubt)); got != healthy {
+		t.Errorf("a retraction leaves it %s", got)
+	}
+	const said = "id,observed_at,updates\na,"
+	if got := verdicts(t, after(t, unbound, said+"5d,opaque", said+"110d,automatic")); got != "unknown unknown" {
+		t.Errorf("an answer that shows no keys leaves it %s", got)
 	}
 }
 
@@ -218,7 +226,8 @@ func TestALaterCopyClearsNoForwarderThatNobodyIdentified(t *testing.T) {
 		{"a later copy with other candidates", unbound,
 			[]string{doubt, files + `,150d,opaque,"[{edns: 1232}, {edns: 1400}]"`}, doubted},
 		{"gone before the switch", unbound, []string{files + "upstream,60d" + stuck, files + ",90d,automatic,"}, healthy},
-		{"vouched for", unbound, []string{doubt, "id,observed_at,upstream\na,120d,[]", later}, healthy},
+		{"vouched for later", unbound, []string{doubt, "id,observed_at,upstream\na,120d,[]", later}, doubted},
+		{"vouched for without a date", unbound, []string{doubt, "id,upstream\na,[]", later}, healthy},
 		{"imported again", doubt, []string{files + ",110d,automatic,", later}, healthy},
 		{"retracted", unbound, []string{doubt, later, "-" + doubt}, healthy},
 	} {

@@ -13,6 +13,7 @@
 //	observe.go   each way with its looks, and in signal.go with what a signal leaves open
 //	traffic.go   what the root's traffic leaves open
 //	derive.go    the row, with a candidate for each way
+//	former.go    the rows that it had before each date with news, and in news.go those dates
 package facts
 
 import (

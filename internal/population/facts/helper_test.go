@@ -54,3 +54,12 @@ func TestAHelpersFileIsInDoubtWheneverTheStateIsSaidToBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeMayCostAKeyThatWasSeenButOnlyFetched(t *testing.T) {
+	t.Parallel()
+	pop := after(t, "id,software,updates,anchor_refresh,anchors,observed_at,seen_before,settings_before\n"+
+		"a,unbound,manual,every 7d,K1 K2,199d,at 170d anchors K1 K2,at 170d changed_by 199d state lost")
+	if got := verdicts(t, pop); got != "unknown unknown" {
+		t.Errorf("it %s", got)
+	}
+}

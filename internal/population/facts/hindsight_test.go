@@ -117,7 +117,8 @@ func newHindsight(t *testing.T, seed uint64) *hindsight {
 }
 
 func (h *hindsight) drawPlan() {
-	steps, at, hasty := map[int64]cells{}, input.Day+h.Int64N(9*input.Day), h.chance(.6)
+	steps, at := map[int64]cells{}, input.Day+h.Int64N(9*input.Day)
+	hasty := h.chance(.6)
 	step := func(id, action, key string, hours ...int64) {
 		steps[at] = cells{"id": id, action: []string{key}}
 		at += oneOf(h, hours...)*input.Hour + h.Int64N(input.Day)
@@ -211,7 +212,8 @@ func (h *hindsight) drawLife(number int, caches []*trueLife) *trueLife {
 		fault := oneOf(h, [3]string{"state", "lost", "kept"}, [3]string{"updates", "manual", "automatic"},
 			[3]string{"validation", "off", "enforcing"}, [3]string{"tcp", "false", "true"},
 			[3]string{"clock_offset", "-30d", "0s"})
-		l.bad, l.good, l.untold = cells{fault[0]: fault[1]}, cells{fault[0]: fault[2]}, true
+		l.bad, l.good = cells{fault[0]: fault[1]}, cells{fault[0]: fault[2]}
+		l.untold = true
 		l.registered, l.whole = merged(l.whole, l.bad), merged(l.whole, l.good)
 	}
 	if l.kind == "change" {
@@ -223,7 +225,9 @@ func (h *hindsight) drawLife(number int, caches []*trueLife) *trueLife {
 	return l
 }
 
-func (l *trueLife) tracksKeys() bool { return l.whole["software"] != "powerdns" && l.whole["software"] != "dnsmasq" }
+func (l *trueLife) tracksKeys() bool {
+	return l.whole["software"] != "powerdns" && l.whole["software"] != "dnsmasq"
+}
 
 // look returns the cells of a true one, or nil where a key may be pending or unsaved. A record shows neither.
 func (l *trueLife) look(trusts keyset.Keys, published bool) cells {

@@ -29,7 +29,8 @@ var samples = map[string][]string{
 const (
 	caches = "id,software,updates,forwarding\ncache,bind,,\nstale,bind,manual,strict\na,rfc5011,,"
 	// notSettings are drawn by drawLine.
-	notSettings = "owner users candidates anchors learned observed_at assumed seen_before source stated settings_before"
+	notSettings = "owner users candidates anchors learned observed_at assumed seen_before source stated " +
+		"settings_before known_before"
 )
 
 // drawSettings picks some from the schema.

@@ -1,12 +1,10 @@
 package facts_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 )
@@ -129,14 +127,7 @@ func TestWithholdingTheStateOfALaterCopyClearsNoTime(t *testing.T) {
 func TestALaterCopyClearsNoTimeOfAnUnreadFirstOne(t *testing.T) {
 	t.Parallel()
 	const copied = "id,source,learned,observed_at,updates\na,files,K1 K2,"
-	cleared := errors.New("it validates in a switch before which its files were not understood")
-	var wrong error
-	switch got := verdicts(t, after(t, unbound, copied+"60d,opaque", copied+"110d,automatic")); got {
-	case "unknown validates":
-	case healthy:
-		wrong = cleared
-	default:
-		wrong = errors.New(got)
+	if got := verdicts(t, after(t, unbound, copied+"60d,opaque", copied+"110d,automatic")); got != "unknown validates" {
+		t.Errorf("it %s", got)
 	}
-	known.Issue(t, wrong, cleared)
 }

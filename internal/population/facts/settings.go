@@ -125,7 +125,7 @@ func (f *Fact) contradicts(standing *Fact) bool {
 func (d *derivation) rivals() (rivals []*Fact) {
 	for i := range d.facts {
 		f := &d.facts[i]
-		if f.Field >= value.FieldCount || isLabel(f.Field) || f.Field == value.Assumed || f.Field == value.SeenBefore {
+		if f.Field >= value.KnownBefore || isLabel(f.Field) || f.Field == value.Assumed || f.Field == value.SeenBefore {
 			continue
 		}
 		standing := d.latest[f.Field]
@@ -215,7 +215,7 @@ func (w *World) Outranked(row *Row, is *Derived) (fields uint64) {
 	for f, stored := range row.Row {
 		standing := is.Row[f]
 		switch f {
-		case value.Source, value.Stated, value.Assumed, value.Candidates,
+		case value.Source, value.Stated, value.Assumed, value.Candidates, value.KnownBefore,
 			value.ObservedAt, value.Anchors, value.Learned:
 			continue
 		case value.SeenBefore:

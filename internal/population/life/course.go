@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -31,6 +32,13 @@ func (b *Behaviour) HoldOnly(from, to int64) {
 	} else if holds != AllTime {
 		b.Only = holds
 	}
+}
+
+// StandForAnything makes it one that fails at all times, and so do its clients.
+func (b *Behaviour) StandForAnything() {
+	b.LossPPB, b.Mends = draw.Billion, nil
+	b.Only = keyset.Span{}
+	b.Born, b.Outages = keyset.Always, nil
 }
 
 // SettledAfter returns from when the resolver's keys no longer turn on how it fared before a second: it had them

@@ -10,8 +10,11 @@ import (
 func (g *generator) earlierSettings() string {
 	return g.some(3, func() string {
 		first, second := g.date(), g.moment()
-		return fmt.Sprintf("{at: %s, changed_by: %s%s}",
-			input.FormatDuration(min(first, second)), input.FormatDuration(max(first, second)),
+		since := "at: " + input.FormatDuration(min(first, second)) + ", "
+		if first%8 == 1 {
+			since = ""
+		}
+		return fmt.Sprintf("{%schanged_by: %s%s}", since, input.FormatDuration(max(first, second)),
 			g.settings()+g.maybe(30, "edns", pick(g, "512", "1232", "4096"))+g.maybe(20, "mtu", pick(g, "900", "null"))+
 				g.maybe(20, "software", pick(g, g.software...))+g.maybe(20, "updates", pick(g, "manual", "automatic")))
 	})

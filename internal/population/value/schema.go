@@ -141,6 +141,7 @@ const (
 	Source         // only an inventory's row has this one
 	SettingsBefore // no candidate has this one
 	Stated         // only an inventory's row has this one
+	KnownBefore    // and this one
 	FieldCount
 )
 
@@ -152,6 +153,9 @@ const AllFields FieldSet = 1<<FieldCount - 1
 
 // Provenance has the fields that say where a row's values come from, and nothing of its resolver.
 const Provenance FieldSet = 1<<Source | 1<<Stated
+
+// OnlyInRows has the fields that no group has.
+const OnlyInRows = Provenance | 1<<KnownBefore
 
 // End returns the field after its last.
 func (s FieldSet) End() int { return bits.Len64(uint64(s)) }
@@ -351,7 +355,25 @@ func newResolverFields() [FieldCount]Field {
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt
 	candidate.Fields[Updates-Software].Kind = choice("automatic", "package", "manual")
 	clear(candidate.Fields[Source-Software:])
+	fields[KnownBefore] = Field{Name: "known_before", Kind: formerRows(fields)}
 	return fields
+}
+
+// FormerUntil is the position of the date in an entry of known_before. Each other field has its own number.
+const FormerUntil = 0
+
+// formerRows describes known_before. The caches of two dates could form a loop, so an entry names none: it has the
+// upstream of its row, or an empty one.
+func formerRows(fields [FieldCount]Field) *Kind {
+	fields[Upstream].Kind = &Kind{Item: flags, example: "none, or leave it out for the row's own"}
+	way := &Kind{example: candidate.example, Fields: slices.Clone(candidate.Fields), Added: candidate.Added}
+	way.Fields[Upstream-Software] = fields[Upstream]
+	fields[Candidates].Kind = &Kind{Item: way, Max: MaxCandidates, example: fields[Candidates].Kind.example}
+	date := &Kind{Dated: true, format: times.format, Min: times.Min, Max: times.Max}
+	fields[FormerUntil] = Field{"until", date, required}
+	fields[Users], fields[Source] = Field{}, Field{}
+	entry := &Kind{example: "{until: 60d, updates: opaque}", Fields: fields[:Stated], Added: Stated - 1}
+	return &Kind{Item: entry, Max: MaxChanges, example: "[" + entry.example + "]"}
 }
 
 // Changeable lists the settings that can change while a resolver is simulated.
@@ -381,7 +403,7 @@ const (
 
 func earlierSettings(fields *[FieldCount]Field) *Kind {
 	entry := recordOf("{at: 30d, changed_by: 60d, tcp: false}",
-		Field{"at", times, required}, Field{"changed_by", times, required})
+		Field{"at", times, optional}, Field{"changed_by", times, required})
 	for _, f := range earlierFields {
 		field := fields[f]
 		if f == Updates {

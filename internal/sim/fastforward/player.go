@@ -88,13 +88,26 @@ const recentCaches = 1 << 13
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	if err := p.start(key, b, p.Scene.Until, true); err != nil {
+	return p.playUntil(key, b, p.Scene.Until)
+}
+
+// PlayWhileBelieved is Play, but stops a forecast with the phase in which it was replaced.
+func (p *Player) PlayWhileBelieved(key draw.Key, b *population.Behaviour) error {
+	end := p.Scene.Until
+	if date := b.BelievedIn().To; date < end {
+		end = min(end, p.Scene.Phases[p.Scene.PhaseAt(date-1)].To)
+	}
+	return p.playUntil(key, b, end)
+}
+
+func (p *Player) playUntil(key draw.Key, b *population.Behaviour, end int64) error {
+	if err := p.start(key, b, end, true); err != nil {
 		return err
 	}
-	if err := p.Run(p.Scene.Until); err != nil {
+	if err := p.Run(end); err != nil {
 		return err
 	}
-	p.r.Reach(p.Scene.Until)
+	p.r.Reach(end)
 	return p.CompleteHistory()
 }
 

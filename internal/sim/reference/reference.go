@@ -65,7 +65,12 @@ func (s *scheduler) finish(ctx context.Context, t *keyset.Timeline, roster *popu
 	outcome := &Outcome{Accounts: s.accounts, Shares: s.root.shares, Loads: s.root.figures(), Events: s.events}
 	for _, accounts := range s.accounts {
 		records := make([]verdict.Record, len(t.Phases))
-		resolver.Judge(records, slices.Clone(accounts))
+		accounts = slices.Clone(accounts) // Judge changes them.
+		for k := range accounts {
+			c := &accounts[k]
+			c.Records, c.Failures = slices.Clone(c.Records), slices.Clone(c.Failures)
+		}
+		resolver.Judge(records, accounts)
 		outcome.Records = append(outcome.Records, records)
 	}
 	return outcome, ctx.Err()

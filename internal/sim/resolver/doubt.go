@@ -144,8 +144,7 @@ func (r *Resolver) sureAnchors() keyset.Keys { return r.store.Trusted &^ r.evide
 func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc5011.States, now int64) {
 	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
 	f, pending := &r.forwarding, before.Pending|r.store.Pending
-	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.profile.UnverifiedResetsTimers && f.mayReject ||
-		r.helperMayDrop(pending|u.begun, now))
+	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.profile.UnverifiedResetsTimers && f.mayReject)
 	if racing {
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending

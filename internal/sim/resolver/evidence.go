@@ -94,22 +94,10 @@ func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
 // observeUnobserved shows a fetched set to the anchors that it has before they are observed.
 func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	set := &r.World.Sets[got.set]
-	f, seen := &r.forwarding, r.learnable(*set)
-	relayed := f.relaying && got.upstream != None
-	rejectedFirst := kind == Probe && r.profile.KeepsFirstReply && (got.retried || f.rejecting) && !relayed
-	// Where it may have seen another reply than this one, it is not sure to start a hold-down, nor to keep one.
-	if got.disputed != 0 || got.retried || f.rejecting || relayed {
-		seen.Published &= r.store.Trusted | r.store.Pending&^got.disputed
-	}
-	switch {
-	case !r.automatic:
-	case !relayed && !rejectedFirst, set.Revoked&r.store.Trusted != 0: // It may well see a revocation.
+	if r.automatic {
+		seen := r.learnable(*set)
 		r.observe(kind, &seen, got.timely, now)
 		r.store.Off = false // It may have had other anchors than those that were revoked.
-	case rejectedFirst && got.retried:
-		r.observe(kind, &r.World.Sets[got.rejected], false, now)
-	case rejectedFirst:
-		r.observe(kind, set, false, now)
 	}
 	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 }

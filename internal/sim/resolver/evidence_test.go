@@ -109,21 +109,17 @@ func TestOnlyALongExpiryStartsTheOwnersTimeAgain(t *testing.T) {
 }
 
 // It stalls at its first start, and only a restart lets it learn B, too late.
-func TestAHoldDownAfterARestartDoesNotDisproveAStall(t *testing.T) {
+func TestALaterHoldDownDoesNotDisproveAStall(t *testing.T) {
 	text := fmt.Sprintf(propertyPlan, date(0), date(25), "{publish: [A], sign: [A]}", "{id: publish, at: 13d, "+
 		"publish: [B]}, {id: switch, at: 63d, sign: [B]}, {id: look, at: 70d}, {id: next, at: 80d, publish: [C]}")
 	text = withZone(text, ", faults: [{from: 4d, for: 3d, kind: bad-signatures}]")
-	for restart, want := range map[string]verdict.Verdict{
-		"":                                       verdict.Validates,
-		"installs: [{at: 75d, anchors: [A, B]}]": verdict.Unknown,
-		"restarts: [{at: 75d}]":                  verdict.Unknown,
-		"repair_after: 10d":                      verdict.Unknown,
-		"anchor_refresh: {every: 7d}":            verdict.Unknown,
-		"offline: [{at: 73d, for: 2d}]":          verdict.Unknown,
+	for _, restart := range []string{
+		"", "installs: [{at: 75d, anchors: [A, B]}]", "restarts: [{at: 75d}]", "repair_after: 10d",
+		"anchor_refresh: {every: 7d}", "offline: [{at: 73d, for: 2d}]",
 	} {
 		_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, software: bind, born: 5d, observed_at: 90d, "+
 			"learned: [A, B, {key: C, pending_since: 81d}], "+restart+"}]")
-		if got := records["switch"][0]; got.Verdict != want {
+		if got := records["switch"][0]; got.Verdict != verdict.Unknown {
 			t.Errorf("with %q it has %+v", restart, got)
 		}
 	}

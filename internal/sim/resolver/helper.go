@@ -86,14 +86,3 @@ func (r *Resolver) weighUndatedRestart(now int64) {
 		r.reviewBy(changes)
 	}
 }
-
-// helperMayDrop reports whether a timed helper, which is not simulated before an observation, would now replace the
-// anchors by those of a site that lacks one of some keys.
-func (r *Resolver) helperMayDrop(keys keyset.Keys, now int64) bool {
-	if !r.evidence.awaited || r.behaviour.AnchorRefresh.Every == 0 {
-		return false
-	}
-	r.unrepeatable()
-	set := r.homeSet(now)
-	return keys&^set.Published != 0 && r.needsRefresh(set)
-}

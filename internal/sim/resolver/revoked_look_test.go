@@ -1,11 +1,9 @@
 package resolver_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -29,10 +27,7 @@ steps:
 	if got := whole["later"][0].Verdict; got != verdict.Fails {
 		t.Fatalf("unobserved, its verdict is %v", got)
 	}
-	var wrong error
-	hidden := errors.New("it fails, but validates once it is observed later")
-	if observed["later"][0].Verdict == verdict.Validates {
-		wrong = hidden
+	if got := observed["later"][0].Verdict; got == verdict.Validates {
+		t.Error("it fails, but validates once it is observed later")
 	}
-	known.Issue(t, wrong, hidden)
 }

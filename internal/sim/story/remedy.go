@@ -19,7 +19,7 @@ type advice struct {
 // failure from the longest to the shortest, then what is unknown. For each, the most concrete comes first.
 // An opaque resolver's records have the details of its first candidate, and so do its remedies.
 func (s Setting) remedies(
-	drawn *population.Resolver, records []verdict.Record, spells, hidden []spell, lessons []advice,
+	drawn *population.Resolver, records []verdict.Record, spells, hidden []spell, lessons []advice, vetoed int64,
 ) []string {
 	remedies := []string{}
 	last := len(records) - 1
@@ -51,6 +51,9 @@ func (s Setting) remedies(
 		switch {
 		case r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase):
 			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
+		case r.Cause == verdict.Opaque && s.World.Phases[phase].From < vetoed:
+			remedies = appendNew(remedies, "If an earlier row was wrong, retract it, or correct it with a row that has "+
+				"no date. Otherwise observe its keys, with the hour, before the next step.")
 		case r.Cause == verdict.Opaque && drawn.OpenPath && !drawn.Opaque:
 			remedies = appendNew(remedies, "Captures do not show whether it, or a cache above it, gets fragments. "+
 				"Ask the owner, and give fragments.")

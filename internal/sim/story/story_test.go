@@ -169,3 +169,15 @@ func checkTimeline(s *story.Story) error {
 	}
 	return nil
 }
+
+func TestAStoryTellsOfAForecastsVeto(t *testing.T) {
+	rows := "id,software,known_before\nsound,bind,\"[{until: 20d, software: knot}]\"\n" +
+		"vetoed,bind,\"[{until: 20d, validation: off}]\""
+	for _, s := range textbook(t, must.Have(population.Parse("rows.csv", []byte(rows)))) {
+		tells := strings.Contains(s.Summary, "does not clear that time")
+		advises := slices.ContainsFunc(s.Remedies, func(remedy string) bool { return strings.Contains(remedy, "retract") })
+		if want := s.Resolver == "vetoed"; tells != want || advises != want || len(s.Behaviours) != 1 {
+			t.Errorf("%s has %d timelines, and: %s %q", s.Resolver, len(s.Behaviours), s.Summary, s.Remedies)
+		}
+	}
+}

@@ -133,6 +133,26 @@ func onLuck(accounts []resolver.Account) (text string) {
 	return text
 }
 
+// vetoedUntil returns the date of the last forecast that has put a resolver in doubt, or zero.
+func vetoedUntil(accounts []resolver.Account) (date int64) {
+	for i := range accounts {
+		date = max(date, accounts[i].Vetoed)
+	}
+	return date
+}
+
+// onVeto explains the doubts that come from no behaviour that is told.
+func (s Setting) onVeto(accounts []resolver.Account) string {
+	switch date := vetoedUntil(accounts); {
+	case date > s.end():
+		return " By what was once known of it and its caches, it may fail, and no later evidence has ended that doubt."
+	case date > 0:
+		return " By what was once known of it and its caches, it may fail before " + s.date(date) +
+			". Later evidence does not clear that time."
+	}
+	return ""
+}
+
 // onFailures gives each cause its own time, so that a brief one is never blamed for a long one.
 func (s Setting) onFailures(spells []spell, failingAtEnd, mayFailAtEnd bool) []string {
 	causes := longestFirst(spells)
