@@ -21,12 +21,19 @@ func (m *Member) mark() string {
 	return m.Identity.Cluster()
 }
 
-var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?$`)
+// restoredOnly ends the mark of a journal that has been restored, and has yet to run.
+const restoredOnly = " restored"
 
-// Founded reports whether [Member.NoteFounded] has left its mark. Any counts that is not plainly another journal's.
-func (m *Member) Founded() bool { return m.foundedIn(m.Home) }
+var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?(` + restoredOnly + `)?$`)
 
-func (m *Member) foundedIn(dir string) bool {
+// Founded reports whether the member's folder has a mark. Any counts that is not plainly another journal's.
+func (m *Member) Founded() bool {
+	mark, _ := os.ReadFile(filepath.Join(m.Home, foundedFile))
+	return m.hasRunBy(m.Home) || m.Home != "" && string(mark) == m.mark()+restoredOnly
+}
+
+// hasRunBy reports whether the mark in a folder says that the journal has run.
+func (m *Member) hasRunBy(dir string) bool {
 	path := filepath.Join(dir, foundedFile)
 	mark, _ := os.ReadFile(path)
 	_, missing := os.Lstat(path)
@@ -34,24 +41,27 @@ func (m *Member) foundedIn(dir string) bool {
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.
-func (m *Member) NoteFounded() error { return m.noteFoundedIn(m.Home) }
+func (m *Member) NoteFounded() error { return m.leaveMark(m.Home, m.mark()) }
 
-func (m *Member) noteFoundedIn(dir string) error {
-	if dir == "" || m.foundedIn(dir) {
+// NoteRestored is NoteFounded for a journal that has not run yet, so that the restore can be repeated.
+func (m *Member) NoteRestored() error { return m.leaveMark(m.Home, m.mark()+restoredOnly) }
+
+func (m *Member) leaveMark(dir, mark string) error {
+	if dir == "" || m.hasRunBy(dir) {
 		return nil
 	}
-	return atomicfile.Write(filepath.Join(dir, foundedFile), []byte(m.mark()))
+	return atomicfile.Write(filepath.Join(dir, foundedFile), []byte(mark))
 }
 
 // KeepMemory reads the member's [pki.Memory] from the marks in its own folder and any others, and keeps it there.
 func (m *Member) KeepMemory(others ...string) {
 	dirs := append([]string{m.Home}, others...)
-	if slices.ContainsFunc(dirs, m.foundedIn) {
+	if slices.ContainsFunc(dirs, m.hasRunBy) {
 		m.Identity.Memory.Learn("")
 	}
 	m.Identity.Memory.KeepBy(func() {
 		for _, dir := range dirs {
-			_ = m.noteFoundedIn(dir) // It still remembers for as long as it runs.
+			_ = m.leaveMark(dir, m.mark()) // It still remembers for as long as it runs.
 		}
 	})
 }

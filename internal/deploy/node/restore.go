@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"io"
-	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -15,13 +14,19 @@ import (
 
 // Restore fills the empty data folder of a replica from a backup. The replica
 // must belong to a new cluster, so that two histories never meet: a backup of
-// its own cluster is refused, and so is a cluster whose journal is at work.
+// its own cluster is refused, and so is a cluster whose journal has run.
 func Restore(ctx context.Context, member *config.Member, dir string, backup io.Reader) error {
-	client := wire.NewClient(member.Identity, pki.Replica)
+	member.KeepMemory()
+	client := wire.NewClient(member.Identity, pki.Replica, pki.Coordinator)
 	defer client.Close()
-	others := askAll(ctx, client, config.Layout{Replicas: member.Replicas})
-	if i := slices.IndexFunc(others, func(r selfReport) bool { return r.Up && !r.Recovering }); i >= 0 {
-		return fault.Refusedf("%s already has a history of its own", others[i].Name).
+	for _, r := range askAll(ctx, client, member.Layout)[:len(member.Replicas)] {
+		if r.Up && !r.Recovering { // A node of `up` does not say so by itself.
+			member.Identity.Memory.Learn(r.Name)
+		}
+	}
+	if memory := &member.Identity.Memory; memory.Known() {
+		return fault.Refusedf("the cluster already has a history of its own, as %s knows",
+			append(memory.Tellers(), member.Identity.Name)[0]).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}
 	if err := replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore()); err != nil {
@@ -29,7 +34,7 @@ func Restore(ctx context.Context, member *config.Member, dir string, backup io.R
 	}
 	restored, err := replica.Inspect(dir)
 	if err == nil && !restored.Empty() {
-		_ = member.NoteFounded() // Where no mark can be left, the replica does not begin unasked either.
+		_ = member.NoteRestored() // Where no mark can be left, the replica does not begin unasked either.
 	}
 	return err
 }

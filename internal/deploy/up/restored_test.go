@@ -44,15 +44,32 @@ func TestARestoredReplicaKnowsThatItsJournalHasBegun(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
 	start(t, "backup", backup, "--data", first).expect(t, 0)
-	silent := func() string {
-		port := must.Have(net.Listen("tcp", "127.0.0.1:0"))
-		t.Cleanup(func() { _ = port.Close() })
-		return port.Addr().String()
-	}
-	start(t, "cluster", "init", site, "--replica", silent(), "--coordinator", silent()).expect(t, 0)
+	start(t, "cluster", "init", site, "--replica", silent(t), "--coordinator", silent(t)).expect(t, 0)
 	file := filepath.Join(site, "members", "replica-1", "cluster.json")
 	start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 0)
 	if !must.Have(config.Load(file)).Founded() {
 		t.Error("it would begin empty if its volume were not mounted")
 	}
+}
+
+func TestAClusterThatHasRunTakesNoRestore(t *testing.T) {
+	t.Parallel()
+	first, site := t.TempDir(), t.TempDir()
+	backup := filepath.Join(t.TempDir(), "backup")
+	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
+	start(t, "backup", backup, "--data", first).expect(t, 0)
+	start(t, "cluster", "init", site, "--replica", silent(t), "--coordinator", silent(t)).expect(t, 0)
+	file := filepath.Join(site, "members", "replica-1", "cluster.json")
+	for range 2 {
+		start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 0)
+	}
+	must.Have(0, must.Have(config.Load(file)).NoteFounded()) // as its replica does once it has caught up
+	start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 3)
+}
+
+// silent returns an address at which nobody answers.
+func silent(t *testing.T) string {
+	port := must.Have(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = port.Close() })
+	return port.Addr().String()
 }
