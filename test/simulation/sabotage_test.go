@@ -262,6 +262,11 @@ var bugs = []bug{
 		script: "WouldLoseTheQuorum", caughtAs: "removing B",
 	},
 	{
+		name: "send a marker before the first commit", file: "journal/replica/members.go",
+		from: "kind == markerEntry && !c.hasBegun()", to: "false",
+		script: "SurvivorOfTheFirstStart", caughtAs: "the survivor says",
+	},
+	{
 		name: "vote for a log without the known roster", file: "journal/replica/history.go",
 		from: "log.rosters.newest >= c.knownRoster && !c.startsOver(log)", to: "true",
 		script: "DoNotReviveTheOldCluster", caughtAs: "a second history",

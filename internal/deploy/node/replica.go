@@ -259,7 +259,7 @@ func (r *replicaPart) describe(report *selfReport) {
 		report.Note(service.CannotWrite, "cannot write: "+status.DiskError)
 	case status.Stalled:
 		report.Note(service.CannotWrite, "cannot write: most replicas' disks are full")
-	case status.MajorityLost && report.Empty:
+	case status.AllLost:
 		report.Note(service.MajorityLost, replica.Lost(r.revoked.id.Memory.Tellers()...).Error())
 	case status.MajorityLost:
 		report.Note(service.MajorityLost, replica.ErrMajorityLost.Error())

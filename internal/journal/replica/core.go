@@ -231,6 +231,7 @@ func (c *Core) Status() Status {
 	switch state.Lead {
 	case raft.None:
 		s.MajorityLost = c.majorityLost() && c.ticks-c.led > 2*greetingTicks // By then its news of all is fresh.
+		s.AllLost = s.MajorityLost && c.allLost()
 	case c.id:
 		s.Leader = s.Name
 	default:

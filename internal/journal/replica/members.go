@@ -24,6 +24,8 @@ import (
 //  9. A vote that lets the cluster bear one more bad disk waits until every voter has saved the admission.
 //  10. A replica that has been told of a roster at its start gives no vote to a log without it, not even its own.
 //  11. "All replicas" are no quorum if a majority of them is empty, while the candidate knows of a commit.
+//      So that every survivor does, no marker is sent before the first commit. Nobody catches up until all replicas
+//      have saved a marker, and each saves the commit index with it.
 //
 // model/members.pml checks points 7 to 10. history.go goes on from point 10.
 
@@ -114,8 +116,14 @@ func (c *Core) majorityLost() bool {
 			empty++
 		}
 	}
-	return 2*empty > len(voters) && c.applied > c.store.origin.Index || c.allLost()
+	return 2*empty > len(voters) && c.hasBegun() || c.allLost()
 }
+
+// hasBegun reports whether the replica has applied an entry that its history did not begin with.
+func (c *Core) hasBegun() bool { return c.applied > c.store.origin.Index }
+
+// isEarly reports whether point 11 holds an entry back, at its proposer or its leader.
+func (c *Core) isEarly(kind entryKind) bool { return kind == markerEntry && !c.hasBegun() }
 
 // learnCommit takes a peer's word that a change is committed. No leader may be left to say so,
 // and electing one by the earlier roster may need a replica that has been removed and switched off.

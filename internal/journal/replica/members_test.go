@@ -209,6 +209,54 @@ func TestEmptyReplacementsOfAMajorityDoNotGoOn(t *testing.T) {
 	s.heal("step")
 }
 
+// C is cut off for good at each moment of the first start in turn, and then restarts.
+func TestASurvivorOfTheFirstStartNoticesALostMajority(t *testing.T) {
+	saved := 0
+	for _, backup := range [][]byte{nil, backups(t, "one", "x")[0]} {
+		unstarted := func() *script {
+			return &script{t: t, members: []string{"A", "B", "C"}, random: newRandom(), actors: map[string]*actor{}}
+		}
+		first := unstarted()
+		for _, name := range first.members {
+			first.restore(name, backup)
+		}
+		for heard := range 30 {
+			s := unstarted()
+			for _, name := range s.members {
+				s.boot(name, first.actors[name].disk.Clone())
+			}
+			s.hold = func(m replica.Message) bool { return raftType(m) == raftpb.MsgAppResp } // as with slow disks
+			s.pass(30, "ABC", "ABC")
+			s.hold = func(m replica.Message) bool {
+				if m.To == "C" {
+					heard--
+				}
+				return m.To == "C" && heard < 0
+			}
+			s.pass(60, "ABC", "ABC")
+			step := s.propose("A", "step", "AB")
+			s.hold = nil
+			s.restart("C")
+			if !step.ok { // Nothing was saved, so the start must go on.
+				s.restart("A")
+				s.restart("B")
+				s.pass(60, "ABC", "ABC")
+				s.save("A", "step", "ABC")
+				continue
+			}
+			saved++
+			s.wipe("AB")
+			s.pass(60, "ABC", "ABC")
+			if status := s.actors["C"].Status(); !status.MajorityLost {
+				t.Fatalf("violation: the survivor says %+v", status)
+			}
+		}
+	}
+	if saved == 0 || saved == 60 {
+		t.Errorf("%d of the starts saved the step", saved)
+	}
+}
+
 func TestADiskOfAnEarlierEraIsRefused(t *testing.T) {
 	c := startCluster(t, "own", 1)
 	c.stop(0)

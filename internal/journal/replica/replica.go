@@ -136,6 +136,8 @@ type Status struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// MajorityLost is set while most voters have empty disks, so that saved entries may be gone.
 	MajorityLost bool `json:"majority_lost,omitempty"`
+	// AllLost is set beside it if no replica is left that has the journal.
+	AllLost bool `json:"all_lost,omitempty"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

@@ -147,7 +147,8 @@ func (c *Core) submitRequests() {
 		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
 		}
-		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) && (!held || p.kind != commandEntry) {
+		mayPropose := c.caughtUp || p.kind == markerEntry && !c.isEarly(p.kind)
+		if (lost || unanswered) && mayPropose && (!held || p.kind != commandEntry) {
 			p.sent = now
 			c.submit(state.Lead, p)
 		}
@@ -214,7 +215,7 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 	}
 	a.oldest = max(a.oldest, f.Oldest)
 	maps.DeleteFunc(a.serials, func(serial uint64, _ bool) bool { return serial < a.oldest })
-	if e.serial < a.oldest || a.serials[e.serial] || c.tooNewToAppend(p, f.Entry) {
+	if e.serial < a.oldest || a.serials[e.serial] || c.tooNewToAppend(p, f.Entry) || c.isEarly(e.kind) {
 		return nil
 	}
 	vetted := c.vet(p, f.Entry)
