@@ -59,15 +59,16 @@ func (s *study) partFor(ctx context.Context, group string) (p part, err error) {
 	return p, err
 }
 
-// changes returns by how many users another value moves the worst minute of each phase, as far as a part can show.
-func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value string) ([]int64, error) {
+// changes returns by how many users another value moves the worst minute of each phase, as far as a part can show, and
+// whether it may turn the decision.
+func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value string) ([]int64, bool, error) {
 	m, err := s.with(p.manifest, a, value)
 	var phases []report.Phase
 	if err == nil {
 		phases, err = s.estimate(ctx, m)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("with %s=%s: %w", a.Path, value, err)
+		return nil, false, fmt.Errorf("with %s=%s: %w", a.Path, value, err)
 	}
 	changes := make([]int64, len(phases))
 	for i, phase := range phases {
@@ -75,7 +76,27 @@ func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value s
 		changes[i] = max(change, -change)
 	}
 	clear(changes[:s.past])
-	return changes, nil
+	return changes, s.mayTurn(p, phases), nil
+}
+
+// mayTurn reports whether a varied part may use up a margin of a go, or make up for every lack of any other run.
+// The worst minute cannot tell, since it may lie in a grace, and counts nobody who is unknown.
+func (s *study) mayTurn(p part, varied []report.Phase) bool {
+	abs := func(n int64) int64 { return max(n, -n) }
+	isGo := s.Decision == report.Go
+	for i := s.past; i < len(varied); i++ {
+		whole, before, after := s.base.Phases[i], p.phases[i], varied[i]
+		if whole.Limit == nil || before.Limit == nil || after.Limit == nil {
+			return false
+		}
+		users := max(abs(after.UsersFailing-before.UsersFailing)+abs(after.UsersUnknown-before.UsersUnknown),
+			abs(after.Limit.Margin-before.Limit.Margin), abs(after.Limit.WorstUsers-before.Limit.WorstUsers))
+		spans := users > 0 && 2*p.oneIn*users >= abs(whole.Limit.Margin) // A part may show only half.
+		if spans == isGo && (isGo || whole.Decision != report.Go) {
+			return isGo
+		}
+	}
+	return !isGo
 }
 
 func (s *study) fetchShares(ctx context.Context) error {
@@ -86,14 +107,15 @@ func (s *study) fetchShares(ctx context.Context) error {
 	return err
 }
 
-// screen returns the given number of assumptions that do most to their own groups, and lists the rest as minor.
+// screen returns the given number of assumptions that do most to their own groups, and any other that may turn the
+// decision. It lists the rest as minor.
 func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep int) ([]sweep.Assumption, error) {
 	if err := s.fetchShares(ctx); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
-	moves, weights := map[string]int64{}, map[string]int64{}
+	moves, weights, turning := map[string]int64{}, map[string]int64{}, map[string]bool{}
 	screening := stage{0, "trying each group alone", runtime.GOMAXPROCS(0)}
 	err := s.each(ctx, screening, 2*len(assumptions), func(ctx context.Context, i int) error {
 		a := assumptions[i/2]
@@ -101,9 +123,10 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 		if err != nil {
 			return err
 		}
-		changes, err := s.changes(ctx, p, a, a.Scaled(s.factors()[i%2]))
+		changes, turns, err := s.changes(ctx, p, a, a.Scaled(s.factors()[i%2]))
 		mu.Lock()
 		defer mu.Unlock()
+		turning[a.Path] = turning[a.Path] || turns
 		for number, change := range changes {
 			distance := s.WorstUsers - analysis.WorstUsers(s.base.Phases[number])
 			moves[a.Path] = max(moves[a.Path], change)
@@ -117,9 +140,17 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	if err != nil {
 		return nil, err
 	}
-	loud, err := s.sortOutByLoad(ctx, assumptions[keep:], moves)
+	var kept, weak []sweep.Assumption
+	for i, a := range assumptions {
+		if i < keep || turning[a.Path] {
+			kept = append(kept, a)
+		} else {
+			weak = append(weak, a)
+		}
+	}
+	loud, err := s.sortOutByLoad(ctx, weak, moves)
 	slices.SortStableFunc(s.Minor, func(a, b Minor) int { return cmp.Compare(b.Users, a.Users) })
-	return slices.Concat(assumptions[:keep], loud), err
+	return slices.Concat(kept, loud), err
 }
 
 // sortOutByLoad returns the assumptions that may harm other groups by their load on the root, and lists the rest as

@@ -315,3 +315,18 @@ func TestAStoppedStudyShowsWhatItHasFinished(t *testing.T) {
 		t.Errorf("the first effect is %+v, and chance is %d users", first, got.Chance)
 	}
 }
+
+func TestNoAssumptionThatMayTurnTheDecisionIsMinor(t *testing.T) {
+	testsize.Long(t)
+	const fleet = "updates: {mix: [{share: 20%, value: manual}, {share: 80%, value: automatic}]}"
+
+	scratch, run := start(t, servicetest.Plan+"limits: {users_failing: 1%, peak: 50%}\n", "groups:\n"+
+		"  - {name: mended, count: 500, users: 20, repair_after: 1h, "+fleet+"}\n"+
+		"  - {name: boxes, count: 400, users: 1, "+fleet+"}\n")
+	s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 2}))
+	_, assumptions, err := s.assumptions()
+	kept := must.Have(s.screen(t.Context(), must.Have(assumptions, err), 1))
+	if s.Decision != report.Go || !slices.ContainsFunc(kept, func(a sweep.Assumption) bool { return a.Group == "boxes" }) {
+		t.Errorf("of a %s, it keeps %v and calls %v minor", s.Decision, kept, s.Minor)
+	}
+}
