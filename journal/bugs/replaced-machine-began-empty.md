@@ -10,6 +10,8 @@ Found by: a test of the operator's tools, on real processes.
 
 **Rejected.** A question to the coordinators alone misses the case where the coordinator shared the lost machine. A worker has no port, so it has to be heard.
 
+**Found in the fix.** A worker whose link and wait for news were opened before the founding got no header for 30 s. A node now also remembers once it has read the revoked keys, which it does before it uses a link (`TestAWorkerRemembersAJournalThatItHasRead`).
+
 **Tests.** `TestSlips` now ends with every machine replaced, and catches the deliberate bug "found a journal that a coordinator remembers". `TestNewMachinesFoundNoJournalThatAMemberRemembers` has a restarted coordinator or worker as the only witness.
 
 **Cost.** The very first start of a lone replica under `serve` takes 2.5 s longer. A worker that reaches no replica at all tries one every second, where it used to slow down to 8 s.

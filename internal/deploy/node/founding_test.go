@@ -106,6 +106,14 @@ func TestNewMachinesFoundNoJournalThatAMemberRemembers(t *testing.T) {
 	}
 }
 
+// The replica's answers carry no header here, like those to calls that were opened before the founding.
+func TestAWorkerRemembersAJournalThatItHasRead(t *testing.T) {
+	s := newSiteOf(t, 1)
+	s.startWith("replica-1", pki.Replica, Config{Local: true})
+	s.start("worker-1", pki.Worker)
+	s.eventually("the worker remembers", s.member("worker-1", pki.Worker).Founded)
+}
+
 // refusalOfNewMachines waits until one of them stops, names the witness or is healthy.
 func (s *site) refusalOfNewMachines(names []string, witness string) string {
 	ctx, stop := context.WithCancel(s.t.Context())

@@ -136,7 +136,7 @@ func IsDataFolder(dir string) bool {
 
 func assemble(cfg Config) (f *frame, err error) {
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
-	f.revoked.id = cfg.Identity
+	f.revoked.id, f.revoked.remembers = cfg.Identity, cfg.apart()
 	f.Directory().KeepIn(cfg.Dir)
 	f.metrics.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -35,6 +35,8 @@ type revocationList struct {
 	id *pki.Identity
 	// read gives up by itself within seconds.
 	read api.RevokedKeys
+	// remembers is set if a read tells the member that the journal has begun. A long call's header may be too early.
+	remembers bool
 	// readAt is when the last read that succeeded began.
 	readAt atomic.Pointer[time.Time]
 
@@ -79,6 +81,9 @@ func (l *revocationList) finish(r *listRead) {
 	keys, err := l.read(context.Background())
 	if err == nil {
 		l.id.Revoked.Add(keys...)
+	}
+	if err == nil && l.remembers {
+		l.id.Memory.Learn("")
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -107,15 +108,15 @@ func (c *Cluster) LoseAnswers(operator *clients.Member) (heal func()) {
 
 // Through returns an operator whose cluster file lists no other replica.
 func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
-	return r.onlyReplicaOf(operator.File)
+	return r.onlyReplicaOf(operator.File, r.cluster.relays[r.cluster.coordinators[0]].Addr())
 }
 
-func (r Replica) onlyReplicaOf(clusterFile string) (*clients.Member, error) {
+func (r Replica) onlyReplicaOf(clusterFile string, coordinatorAt net.Addr) (*clients.Member, error) {
 	coordinator := r.cluster.coordinators[0]
 	text, err := json.Marshal(map[string]any{
 		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
 		"coordinators": []map[string]string{
-			{"name": coordinator.name, "address": r.cluster.relays[coordinator].Addr().String()},
+			{"name": coordinator.name, "address": coordinatorAt.String()},
 		},
 		"replicas": []map[string]string{{"name": r.node.name, "address": r.Address}},
 	})
@@ -196,13 +197,31 @@ func (r Replica) Leads() int { return r.Mentions(`"leader":"` + r.Name + `"`) }
 
 // Secede puts a journal of its own at the address of a replica that is stopped, under that replica's key.
 func (r Replica) Secede() (stop func()) {
-	member, err := r.onlyReplicaOf(r.cluster.memberFile(r.Name))
+	nobody, err := net.Listen("tcp", net.JoinHostPort(r.cluster.host, "0"))
+	var member *clients.Member
+	if err == nil {
+		defer nobody.Close()
+		member, err = r.onlyReplicaOf(r.cluster.memberFile(r.Name), nobody.Addr())
+	}
 	if err != nil {
 		r.cluster.problem(err)
 		return func() {}
 	}
+	// It founds that journal out of everybody's hearing, since any member would prevent it.
 	alone := r.cluster.newNode(r.Name+"-alone", r.node.role, member.File)
-	alone.command = append(alone.command, "--listen", r.node.listen)
+	alone.command = append(alone.command, "--listen", net.JoinHostPort(r.cluster.host, "0"))
+	start(alone)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(alone.data, "journal.db")); err == nil || time.Now().After(deadline) {
+			r.cluster.problem(err)
+			break
+		}
+	}
+	kill(alone)
+	alone.command[len(alone.command)-1] = r.node.listen
+	if _, err = r.onlyReplicaOf(member.File, r.cluster.relays[r.cluster.coordinators[0]].Addr()); err != nil {
+		r.cluster.problem(err)
+	}
 	start(alone)
 	return func() { kill(alone) }
 }
