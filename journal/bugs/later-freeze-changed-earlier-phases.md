@@ -16,4 +16,4 @@ Reading all their uses showed three more faults of the kind:
 
 **Tests.** `TestALaterFreezeReachesNoPhaseThroughAFastClock`, `TestAPhaseIsTheSameWithoutAFutureAndWithAny`, `TestOnlyTheForesightOfAWorldDependsOnItsFuture` and `TestClocksNearTheMarginsAndUnwisePlansAreAsInThePlainScheduler`.
 
-**Cost.** Where signatures expire within a TTL of being served at a site that is behind, a resolver with a wrong clock now has the doubts of a true clock too.
+**Cost.** `halvard` keeps its digests, and took 77, 80 and 81 processor seconds against 76, 79 and 77, in turns on a busy machine. Where signatures expire within a TTL of being served at a site that is behind, a resolver with a wrong clock now has the doubts of a true clock too.
