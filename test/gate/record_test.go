@@ -26,7 +26,7 @@ import (
 const firstPlan = `{"name": "p", "start": "2025-01-01", "end": "125d",
 "zone": {"dnskey_ttl": "48h", "signature_validity": "21d", "resign_every": "10d",
   "zsk": [{"algorithm": "ECDSAP256SHA256", "until": "110d"}, {"algorithm": "ED25519", "from": "105d"}]},
-"keys": {"K0": {"algorithm": "ED25519"}, "K1": {"algorithm": "ECDSAP256SHA256"},
+"keys": {"K0": {"algorithm": "ECDSAP256SHA256"}, "K1": {"algorithm": "ECDSAP256SHA256"},
   "K2": {"algorithm": "ECDSAP256SHA256"}, "K3": {"algorithm": "RSASHA256", "bits": 2048}},
 "initial": {"publish": ["K1"], "sign": ["K1"]},
 "sites": [{"name": "north"}, {"name": "south"}],
