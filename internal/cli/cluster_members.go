@@ -96,7 +96,11 @@ type members struct {
 func withMembers(ctx context.Context, home *folder.Folder, use func(context.Context, members) error) error {
 	return embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
 		m := members{client, home}
-		if _, err := m.adopt(m.Roster(ctx)); err != nil {
+		roster, err := m.Roster(ctx)
+		if err == nil {
+			err = home.CheckEra(roster)
+		}
+		if _, err := m.adopt(roster, err); err != nil {
 			return err
 		}
 		return use(ctx, m)

@@ -37,7 +37,15 @@ folder here and name it with --survivor. Every replica gets a new key, and the o
 				if err != nil {
 					return err
 				}
-				return a.print(result, func(s *screen) { s.recovered(result, recovery.DryRun, home.Remote()) })
+				err = a.print(result, func(s *screen) { s.recovered(result, recovery.DryRun, home.Remote()) })
+				if err != nil || recovery.DryRun {
+					return err
+				}
+				layout, err := home.Layout()
+				for _, node := range layout.Replicas {
+					err = cmp.Or(err, home.CheckShutOut(node.Name))
+				}
+				return err
 			})
 		},
 	}

@@ -69,6 +69,9 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
 			return err
 		}
+		if err := (members{client, home}).noteMissed(ctx); err != nil {
+			return err
+		}
 		return home.Revoking(retire, func() error {
 			all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})
 			if err != nil {

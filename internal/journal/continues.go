@@ -58,5 +58,8 @@ func (d Deletion) removed(run Run, shared uint64) bool {
 	if i < 0 || run.Actual || d.Version <= run.Version {
 		return false
 	}
-	return run.Created < shared || i < len(d.Remains) && d.Remains[i].CreatedAt.Equal(run.CreatedAt)
+	if i < len(d.Remains) && !d.Remains[i].CreatedAt.IsZero() {
+		return d.Remains[i].CreatedAt.Equal(run.CreatedAt)
+	}
+	return run.Created < shared
 }

@@ -6,7 +6,9 @@
 
 **Cause.** There were two guards, each inside its own command, and each let go whatever it did not recognise. Each looked at the old file long before the new one took its name.
 
-**Fix.** `output.Guard` asks one function, `successor.spare`, before any file is replaced, and holds a lock on the old file from that look to the rename. The function first asks what the file may be, and only then whether it can be read. A file may be a backup if it unpacks to a backup's header, also with its first four bytes mended, or if it is a zstd stream that fails its checksum. It may be an export if its first MiB has two of an export's own names. One that begins with zeros stays too, since that is what a lost sector leaves.
+**Fix.** `output.Guard` asks one function, `successor.spare`, before any file is replaced, and holds a lock from that look to the rename. That lock was on the old file at first, and a tester of the fix hung `flock FILE rollcall backup FILE --force` with it. It is now on a hidden file beside it (`TestForceWaitsForNoLockOfTheUsers`). The function first asks what the file may be, and only then whether it can be read. A file may be a backup if it unpacks to a backup's header, also with its first four bytes mended, or if it is a zstd stream that fails its checksum. It may be an export if its first MiB has two of an export's own names. One that begins with zeros stays too, since that is what a lost sector leaves.
+
+**Limit.** A backup whose first sector is random bytes cannot be told from an unrelated file, and is replaced.
 
 **Not chosen.** A backup that holds an export's entries lacks its signature, so neither kind replaces the other.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Before log format 7 a deletion did not say when its run was made, so it was matched by name.
 
-**Fix.** A deletion frees a run only on evidence: the date of its making, or a request that both journals remember from its registration or later. Request ids are random, so two journals that share one were one until then.
+**Fix.** A deletion frees a run only on evidence: the date of its making or, if it lacks that, a request that both journals remember from its registration or later. The command's request ids are random, so two journals that share one were one until then.
 
 **Not chosen.** To let no old deletion count would have refused the first backup after an upgrade, wherever a rehearsal had been deleted since the last.
 

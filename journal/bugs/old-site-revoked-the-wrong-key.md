@@ -10,6 +10,8 @@
 
 **Tests.** `TestOnlyARotationShutsOutANodeThatAnotherCopyAdded` and `TestAFolderThatMissedARevocationRotatesNothing`. The second had demanded exit 0 of that very `revoke`. It now demands exit 4, twice, and exit 0 after a whole rotation.
 
+**Too narrow at first.** A tester of the fix found three more ways. An `issue` from the old copy hid the missed revocation, since only the latest key was compared (`TestANewKeyHidesNoRevocationThatTheFolderMissed`). `recover` noted such a replica and said nothing, and now exits 4 after it has recovered (`TestARecoverySaysThatALostReplicaMayHaveAnotherKey`). `add` from a copy that had missed a recovery saved a replica that could never join, and is now refused.
+
 **Cost.** Two more reads of the journal for each command.
 
 **Still open.** `cluster issue` and `cluster move` leave no trace in the journal. So a folder that has missed only such a command still revokes just the keys that it knows, and exits 0 (`TestAFolderThatMissedANewKeyDoesNotCallItsMemberRevoked`). A fix must revoke by name: each certificate would bear how often its name had been revoked, and a revocation would shut out that count. That changes the log's format, the handshake and the approvals, and has not been tried.

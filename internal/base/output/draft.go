@@ -2,6 +2,8 @@ package output
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"io/fs"
 	"os"
@@ -34,11 +36,36 @@ func newDraft(dir string, create func(path string) (*os.File, error)) (*os.File,
 		}
 		// Where there are no locks, nobody can take a draft for abandoned either.
 		_ = syscall.Flock(int(draft.Fd()), syscall.LOCK_EX)
-		if exists(draft.Name()) {
+		if isNamed(draft) {
 			return draft, nil
 		}
 		_ = draft.Close() // Another command removed it before it was locked.
 	}
+}
+
+// takeTurn waits until no other command is replacing a file, and returns the end of this one's turn. The lock is on an
+// empty draft that is named for the file, since the user's own programs may lock the file itself, or its folder.
+func takeTurn(target string) (end func()) {
+	sum := sha256.Sum256([]byte(filepath.Base(target)))
+	path := filepath.Join(filepath.Dir(target), draftPrefix+base32.StdEncoding.EncodeToString(sum[:])[:10])
+	for {
+		lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666) //nolint:gosec // It is empty.
+		if err != nil {                                                                 // The new file is whole, so it goes without a turn, as where there are no locks.
+			return func() {}
+		}
+		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX)
+		if isNamed(lock) {
+			return func() { _, _ = os.Remove(path), lock.Close() } // What stays is an abandoned draft.
+		}
+		_ = lock.Close()
+	}
+}
+
+// isNamed reports whether an open draft still has its name, which another command may have taken away meanwhile.
+func isNamed(draft *os.File) bool {
+	open, err := draft.Stat()
+	named, _ := os.Stat(draft.Name())
+	return err != nil || os.SameFile(open, named)
 }
 
 func createFolder(path string) (*os.File, error) {
@@ -63,7 +90,7 @@ func removeAbandonedDrafts(dir string) {
 		if err != nil {
 			continue
 		}
-		if syscall.Flock(int(draft.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		if syscall.Flock(int(draft.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil && isNamed(draft) {
 			_ = os.RemoveAll(draft.Name())
 		}
 		_ = draft.Close()

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
@@ -21,7 +20,7 @@ func (g Guard) CheckFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return g.ifReplaceable(path, target, func() error { return nil })
+	return g.checkReplaceable(path, target)
 }
 
 func (g Guard) locateFile(path string) (string, error) {
@@ -64,7 +63,11 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 		if err := atomicfile.Claim(draft, target); !g.Force || !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		return g.ifReplaceable(path, target, func() error { return os.Rename(draft, target) })
+		defer takeTurn(target)() // So no command replaces a file that it has not looked at.
+		if err := g.checkReplaceable(path, target); err != nil {
+			return err
+		}
+		return os.Rename(draft, target)
 	}
 	var own error // of write, which words it itself
 	err = atomicfile.Finish(draft, target, publish, func(draft *os.File) error {
@@ -82,31 +85,20 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 	return cannotWrite(path, err)
 }
 
-// ifReplaceable calls replace unless the file at target must stay. Commands take turns by a lock on that file, so none
-// replaces a file that it has not looked at.
-func (g Guard) ifReplaceable(path, target string, replace func() error) error {
+// checkReplaceable returns a refusal if there is a file at target that must stay.
+func (g Guard) checkReplaceable(path, target string) error {
+	if g.Spare == nil {
+		return nil
+	}
 	file, err := os.Open(target)
 	if errors.Is(err, fs.ErrNotExist) {
-		return replace()
+		return nil
 	} else if err != nil {
 		return fault.Refusedf("this file cannot be read, and is left as it is: %w", errors.Unwrap(err)).At(path, 0).
 			WithFix("write to another file, or remove this one")
 	}
 	defer file.Close()
-	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // Some file systems have no locks.
-	locked, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if named, _ := os.Stat(target); !os.SameFile(locked, named) {
-		return g.ifReplaceable(path, target, replace)
-	}
-	if g.Spare != nil {
-		if err := g.Spare(path, file); err != nil {
-			return err
-		}
-	}
-	return replace()
+	return g.Spare(path, file)
 }
 
 // IsStream reports whether what is written to a path cannot be replaced, as with a pipe.

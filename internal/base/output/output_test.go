@@ -9,12 +9,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/output"
 )
 
@@ -195,5 +197,17 @@ func TestForceReplacesOnlyAFileThatItHasLookedAt(t *testing.T) {
 	group.Wait()
 	if got, err := os.ReadFile(path); err != nil || got[0] != 31 {
 		t.Errorf("the file holds %v, %v", got, err)
+	}
+}
+
+func TestForceWaitsForNoLockOfTheUsers(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"nightly", "."} {
+		must.Have(0, os.WriteFile("nightly", []byte("old"), 0o600))
+		locked := must.Have(os.Open(name))
+		must.Have(0, syscall.Flock(int(locked.Fd()), syscall.LOCK_EX))
+		err := output.Guard{Force: true}.File("nightly", 0o600, func(io.Writer) error { return nil })
+		must.Have(0, errors.Join(err, locked.Close()))
+		wantFiles(t, map[string]string{"nightly": ""})
 	}
 }

@@ -30,3 +30,13 @@ func TestOnlyARotationShutsOutANodeThatAnotherCopyAdded(t *testing.T) {
 		}
 	}
 }
+
+func TestANewKeyHidesNoRevocationThatTheFolderMissed(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"r:1"}, []string{"c:1"}))
+	revoked := must.Have(home.Revocation("coordinator-1")).Keys
+	must.Have(0, home.Move("coordinator-1", "c:2"))
+	must.Have(0, home.NoteMissed(revoked))
+	if home.CheckShutOut("coordinator-1") == nil || home.CheckShutOut("replica-1") != nil {
+		t.Error("just the coordinator may have another key")
+	}
+}

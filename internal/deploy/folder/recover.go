@@ -140,8 +140,7 @@ func (f *Folder) survivors(s state, dirs []string) (sound []survivor, _ error) {
 		case found.Cluster != f.Cluster() || found.Era < s.Era || !listed:
 			return nil, fault.BadInputf("%s is not the folder of a replica that this cluster has now", dir)
 		case found.Era > s.Era && !f.has(recoveringMark(found.Era)):
-			return nil, fault.Refusedf("this folder has missed a recovery, so it cannot shut out the lost replicas' keys").
-				WithFix("use the folder that made that recovery; if it is lost, restore a backup into a new cluster")
+			return nil, missedRecovery()
 		case !found.Empty():
 			sound = append(sound, found)
 		}

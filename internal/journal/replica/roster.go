@@ -194,3 +194,6 @@ func (r Roster) without(name string) (Roster, error) {
 	r.Former = append(slices.Clip(r.Former), name)
 	return r, nil
 }
+
+// RecoveredSince reports whether the roster is of a later era than an identity of the same cluster.
+func (r Roster) RecoveredSince(id Identity) bool { return id.precedes(r.Group) }
