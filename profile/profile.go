@@ -197,10 +197,10 @@ func (p *Profile) CappedTTL(ttl int64) int64 {
 	if p.MaxTTL > 0 {
 		ttl = min(ttl, p.MaxTTL)
 	}
-	return p.Haste.OfCache.Shorten(ttl)
+	return min(p.Haste.OfCache.Shorten(ttl), max(ttl, math.MaxInt32))
 }
 
-// Haste is the parts per billion by which a timer ends early.
+// Haste is the parts per billion by which a timer ends early, or late if it is negative.
 type Haste int64
 
 // Shorten returns what it leaves of a time.

@@ -49,6 +49,9 @@ func (p Phase) Reason() string {
 		return fmt.Sprintf("In %s the records keep the limits, but the margin is too thin to rule out luck: too many "+
 			"resolvers could use it up by the hour of a fetch. Widen it to %s, with a remedy or a higher limit.",
 			p.Step, display.Plural(p.MarginNeeded, "user"))
+	case p.InStep:
+		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if the timers of %s and "+
+			"other resolvers drift, as real ones do.", p.Step, p.LuckOf)
 	case p.Stressed != nil && p.LuckOf != "" && p.Played != nil:
 		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if %s fetches the key set "+
 			"at another hour, or a full site drops more of its tries.", p.Step, p.LuckOf)

@@ -134,6 +134,8 @@ type Phase struct {
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// LuckOf names the resolver on whose luck a go would rest. Stressed is then Limit with its other luck.
 	LuckOf string `json:"luck_of,omitempty"`
+	// InStep is set if the luck is that of many together, of which LuckOf is the largest.
+	InStep bool `json:"in_step,omitempty"`
 	// MarginNeeded is present if the records are a go, but too many resolvers could use up the margin by their luck to
 	// replay them all. A margin of so many users is never too thin for that.
 	MarginNeeded int64 `json:"margin_needed,omitempty"`

@@ -10,21 +10,29 @@ import (
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// retimed returns the scene of a replay. The hours of the caches above the resolver are part of its luck.
-func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scene {
-	j := rp.job
-	other := &fastforward.Scene{Root: j.root, Shares: rp.scene.Shares, Until: rp.scene.Until}
-	other.Cache = func(index int) (*population.Resolver, error) {
-		if index == rp.Index {
-			return &self, nil
-		}
-		r, err := j.roster.Cache(index)
-		if err == nil && j.dependsOn(&rp.drawn, index) {
-			r = new(t.of(*r))
+// sceneWith returns one like another, with its own end and changed caches.
+func (j *Job) sceneWith(
+	like *fastforward.Scene, until int64, change func(index int, cache *population.Resolver) *population.Resolver,
+) *fastforward.Scene {
+	cache := func(index int) (r *population.Resolver, err error) {
+		if r, err = j.roster.Cache(index); err == nil {
+			r = change(index, r)
 		}
 		return r, err
 	}
-	return other
+	return &fastforward.Scene{Root: j.root, Shares: like.Shares, Until: until, Cache: cache}
+}
+
+// retimed returns the scene of a replay. The hours of the caches above the resolver are part of its luck.
+func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scene {
+	return rp.job.sceneWith(rp.scene, rp.scene.Until, func(index int, r *population.Resolver) *population.Resolver {
+		if _, isAbove := slices.BinarySearch(rp.above, index); isAbove {
+			return new(t.of(*r))
+		} else if index == rp.Index {
+			return &self
+		}
+		return r
+	})
 }
 
 // harmBelow returns what more a cache and all who depend on it suffer in a replay.

@@ -67,9 +67,18 @@ type retry struct {
 	number int64
 }
 
+// key returns a resolver's in that replay.
+func (t retry) key(own draw.Key) draw.Key { return draw.Key(own.For(purposeHours).At(t.number)) }
+
 // of returns a resolver as it is in that replay.
 func (t retry) of(r population.Resolver) population.Resolver {
-	r.Key, r.Behaviours = draw.Key(r.Key.For(purposeHours).At(t.number)), slices.Clone(r.Behaviours)
+	r.Key = t.key(r.Key)
+	return t.retiming.of(r)
+}
+
+// of returns a resolver so changed, with its own draws.
+func (t retiming) of(r population.Resolver) population.Resolver {
+	r.Behaviours = slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
 		r.Behaviours[k] = *altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
 	}
