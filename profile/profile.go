@@ -4,6 +4,8 @@
 // departs from it is a named setting, so that users can describe their own.
 package profile
 
+import "math"
+
 // Profile is how one program treats trust anchors, caches and the network.
 // Durations are seconds. Settings describes each field under the name that users give it.
 type Profile struct {

@@ -29,7 +29,7 @@ func (p Phase) Reason() string {
 	case p.Decision == NoGo:
 		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.",
 			p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
-	case l.Margin < 0 && (p.Unconfirmed == nil || l.UsersFailing <= l.Allowed()):
+	case l.Margin < 0 && p.Denials == nil && (p.Unconfirmed == nil || l.UsersFailing <= l.Allowed()):
 		return fmt.Sprintf("In %s, %s unknown (%s) and %s failing %s, where %s.",
 			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing),
 			l.when(), l.allowance())

@@ -85,7 +85,7 @@ func (v reportView) limits(p report.Phase) {
 	}
 	row := []any{p.Step, string(l.Rule), display.Time(l.At), l.UsersFailing, l.UsersUnknown, l.Allowed()}
 	switch {
-	case l.Margin < 0:
+	case l.Margin < 0 && p.Denials == nil:
 	case len(p.CheckErrors) > 0:
 		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
 	case p.MarginNeeded > 0:

@@ -24,8 +24,10 @@ func (c *Crowding) Add(other Crowding) {
 	c.Users, c.Displaces = c.Users+other.Users, c.Displaces || other.Displaces
 }
 
-// Threatens reports whether it could break a limit that the records keep.
-func (c *Crowding) Threatens(l *report.Limit) bool {
-	room := min(l.Margin, l.PeakAllowed-l.MostUsers())
-	return c.Displaces || c.Users > max(room, 0) && !slices.Contains(l.Except, verdict.Overload.String())
+// UsersAgainst returns those of the users whom a limit counts.
+func (c *Crowding) UsersAgainst(l *report.Limit) int64 {
+	if slices.Contains(l.Except, verdict.Overload.String()) {
+		return 0
+	}
+	return c.Users
 }

@@ -118,7 +118,8 @@ func TestNoHourHarmsAResolverThatIsNotExposed(t *testing.T) {
 			t.Log(c)
 			p, pop := c.Load(t)
 			p.Limits = &plan.Limits{}
-			spared, harmed, err := newJob(t, p, pop, seed).HarmedThoughSpared(t.Context(), 12)
+			spared, harmed, err := newJob(t, p, pop, seed).HarmedThoughCleared(t.Context(), 12)
+			t.Log("cleared:", spared)
 			if err != nil || len(harmed) > 0 || seed%2 == 0 && seed < 12 && spared == 0 {
 				t.Errorf("of %d who are spared, other hours harm %v: %v", spared, harmed, err)
 			}

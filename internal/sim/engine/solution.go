@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/census"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -61,7 +62,30 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 			p.Decision = report.Undecided
 		}
 	}
-	if d := s.Census.Denials; d != nil && p.Decision == report.Go && d[phase].Threatens(p.Limit) {
-		p.Decision, p.Denials = report.Undecided, new(d[phase].Denials)
+	s.countDenials(p, phase)
+}
+
+// countDenials takes the users whose denials may find no room off the margin of a go.
+func (s *solution) countDenials(p *report.Phase, phase int) {
+	if s.Census.Denials == nil || p.Decision != report.Go {
+		return
 	}
+	d, l := &s.Census.Denials[phase], p.Limit
+	users := d.UsersAgainst(l)
+	l.NotePossible(l.MostUsers() + users)
+	l.UsersUnknown, l.Margin = l.UsersUnknown+users, l.Margin-users
+	if d.Displaces || l.Margin < 0 {
+		p.Decision, p.Denials = report.Undecided, new(d.Denials)
+	}
+}
+
+// withDenials returns the tally of such a go with those users in doubt.
+func (s *solution) withDenials(j *Job, phase int, l *report.Limit, t *judge.Tally) *judge.Tally {
+	if s.Census.Denials == nil || s.Census.Denials[phase].UsersAgainst(l) == 0 {
+		return t
+	}
+	crowded := new(judge.Tally)
+	crowded.Merge(t)
+	crowded.AddDoubts(j.frames[phase], []keyset.Span{j.root.Phases[phase].Span}, s.Census.Denials[phase].Users)
+	return crowded
 }

@@ -26,7 +26,8 @@ func (f *Frame) LimitsExposure() bool {
 	return f.limits != nil && f.phase.Stolen != 0 && f.phase.To == f.plan.End
 }
 
-// judgeExposure follows judge. Too much exposure takes the place of its rule, unless that has the graver outcome.
+// judgeExposure follows judge. Too much exposure takes the place of its rule, unless that has the graver outcome, or
+// the same and is broken by more users.
 func (f *Frame) judgeExposure(p *report.Phase, t *Tally) {
 	if f.phase.Stolen == 0 {
 		return
@@ -38,10 +39,11 @@ func (f *Frame) judgeExposure(p *report.Phase, t *Tally) {
 	}
 	allowed := roundedDown(shareOf(t.Users, f.limits.UsersExposed()))
 	l.Exposed = &report.ExposureLimit{Users: e.Users + e.UsersUnknown, Allowed: allowed}
+	margin := allowed - l.Exposed.Users
 	switch {
-	case p.Decision != report.NoGo && e.Users > allowed:
+	case e.Users > allowed && (p.Decision != report.NoGo || margin < l.Margin):
 		p.Decision = report.NoGo
-	case l.Margin >= 0 && l.Exposed.Users > allowed:
+	case p.Decision != report.NoGo && margin < min(l.Margin, 0):
 		p.Decision = report.Undecided
 	default:
 		return
@@ -49,5 +51,5 @@ func (f *Frame) judgeExposure(p *report.Phase, t *Tally) {
 	l.Rule, l.Cause = report.RuleExposed, verdict.StolenKey.String()
 	l.At, l.Seconds = f.Time(f.phase.To-1), 1
 	l.UsersFailing, l.UsersUnknown = e.Users, e.UsersUnknown
-	l.Margin = allowed - l.Exposed.Users
+	l.Margin = margin
 }

@@ -45,9 +45,7 @@ func (c *Account) noteTrust(r *Resolver) {
 	}
 	e.held = r.store.Trusted
 	e.possible = e.held | (e.unsure|r.evidence.unsure.leapt|r.mayHaveLearned(c.phaseEnd))&^e.dropped
-	if !c.on {
-		e.possible |= r.restoredByStart()
-	}
+	e.possible |= r.restoredByStart()
 	seen := b.Observed && c.gaps.To <= b.ObservedAt && b.ObservedAt < c.phaseEnd
 	if c.gaps.From < min(c.gaps.To, c.phaseEnd) && !seen {
 		e.possible |= w.LeftOpenBy(min(c.gaps.To, c.phaseEnd-1), e.dropped)
