@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -35,12 +36,13 @@ func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scen
 	})
 }
 
-// harmBelow returns what more a cache and all who depend on it suffer in a replay.
-func (rp *replayer) harmBelow(ctx context.Context, t retry, frame *judge.Frame) (*judge.Tally, error) {
+// harmBelow returns what more a cache and all who depend on it suffer in a replay, in each phase.
+func (rp *replayer) harmBelow(ctx context.Context, t retry) ([]judge.Tally, error) {
 	j, cache := rp.job, rp.Index
 	other := rp.retimed(t, rp.in(t))
-	parts := make([]judge.Tally, j.Shards())
-	err := parallel.Each(ctx, len(parts), func(number int) error {
+	var mu sync.Mutex
+	harm := make([]judge.Tally, j.Phases())
+	return harm, parallel.Each(ctx, j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)
 		was := shardRecords{job: j, player: newPlayer(ctx, rp.scene)}
 		is := shardRecords{job: j, player: newPlayer(ctx, other)}
@@ -55,18 +57,18 @@ func (rp *replayer) harmBelow(ctx context.Context, t retry, frame *judge.Frame) 
 				is.drawn = rp.in(t)
 			}
 			var own, worse fortune
-			own, err = was.fortune()
-			if err == nil {
-				worse, err = is.fortune()
+			if worse, err = is.fortune(); err != nil || len(worse.failing) == 0 && worse.stolen == 0 {
+				continue
 			}
-			worse.addBeyond(own, &parts[number], frame, was.drawn.Users)
+			own, err = was.fortune()
+			mu.Lock()
+			for phase := range harm {
+				worse.addBeyond(own, &harm[phase], j.frames[phase], was.drawn.Users)
+			}
+			mu.Unlock()
 		}
 		return err
 	})
-	for i := 1; i < len(parts); i++ {
-		parts[0].Merge(&parts[i])
-	}
-	return &parts[0], err
 }
 
 func (j *Job) dependsOn(r *population.Resolver, cache int) bool {

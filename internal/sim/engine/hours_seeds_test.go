@@ -1,0 +1,151 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/report"
+)
+
+var (
+	luckCases = flag.Uint64("luck-cases", 24, "random inputs in which the hours of timers may decide")
+	luckFrom  = flag.Uint64("luck-from", 0, "the first of them")
+)
+
+// closeCalls draws plans with little time to spare, and resolvers to which things happen near the steps.
+// They have no random value, so the seed decides only the timers and the home sites.
+type closeCalls struct {
+	*rand.Rand
+	ttl   int64
+	steps []int64
+}
+
+func oneOf[T any](g *closeCalls, options ...T) T { return options[g.IntN(len(options))] }
+
+func (g *closeCalls) maybe(oneIn int, format string, values ...any) string {
+	if g.IntN(oneIn) > 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, values...)
+}
+
+// near returns a second that is some part of a timer from a step, or a hold-down before that.
+func (g *closeCalls) near() int64 {
+	by := g.Int64N(oneOf(g, g.ttl/8, g.ttl, g.ttl, input.Day, 3*input.Day))
+	return max(oneOf(g, g.steps...)+oneOf(g, by, -by, -by)-oneOf[int64](g, 0, 0, 0, 30*input.Day), 1)
+}
+
+func (g *closeCalls) plan() string {
+	const minute, hour, day = input.Minute, input.Hour, input.Day
+	ttls := []int64{10 * minute, 45 * minute, hour, 12 * hour, 2 * day, 2 * day, 4 * day}
+	first := oneOf(g, ttls...)
+	g.ttl = first
+	var steps []string
+	at := int64(0)
+	step := func(id string, after int64, does string) {
+		at += after
+		steps, g.steps = append(steps, fmt.Sprintf("{id: %s, at: %ds, %s}", id, at, does)), append(g.steps, at)
+	}
+	changeTTL := func(id string, after int64) {
+		if g.IntN(4) == 0 {
+			g.ttl = oneOf(g, ttls...)
+			step(id, after, fmt.Sprintf("dnskey_ttl: %ds", g.ttl))
+		}
+	}
+	soon := func() int64 { return g.ttl + oneOf(g, 0, minute, g.ttl/2, g.ttl, 6*hour, 9*day) }
+	changeTTL("before", 3*day)
+	step("publish", 7*day, "publish: [B]")
+	if g.IntN(8) == 0 {
+		step("withdraw", 2*g.ttl, "remove: [B]")
+		step("again", 1+g.Int64N(g.ttl), "publish: [B]")
+	}
+	learnedAt := at + 30*day + max(g.ttl, 2*hour)
+	changeTTL("meanwhile", 20*day)
+	step("switch", learnedAt-at+oneOf(g, 0, 4*hour, g.ttl, 20*day, 60*day), "sign: [B]"+g.maybe(3, ", compromise: [A]"))
+	if g.IntN(3) > 0 {
+		step("revoke", 10*day, "revoke: [A]")
+		if g.IntN(3) > 0 {
+			step("remove", soon(), "remove: [A]")
+		}
+	}
+	end := at + soon()
+	fault := g.maybe(5, ", faults: [{from: %ds, for: %s, kind: bad-signatures}]", min(g.near(), end-1), oneOf(g, "3h", "9h"))
+	sites := g.maybe(4, "sites: [{name: a, share: 70%%}, {name: b, share: 30%%, propagation: %s}]", oneOf(g, "20m", "9h"))
+	return fmt.Sprintf(`start: 2027-01-01
+end: %ds
+zone: {dnskey_ttl: %ds, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}%s}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [%s]
+limits: {users_failing: 1%%}
+%s
+`, end, first, fault, strings.Join(steps, ", "), sites)
+}
+
+// life returns the fields of a resolver that has most of what it needs.
+func (g *closeCalls) life() string {
+	software := oneOf(g, profile.Names()...)
+	keys := oneOf(g, "", ", anchors: [A, B]", ", anchors: [A, B]",
+		fmt.Sprintf(", installs: [{at: %ds, anchors: %s}]", g.near(), oneOf(g, "[A, B]", "[A, B]", "[B]")),
+		", anchor_refresh: {every: 1d}")
+	if strings.Contains("bind unbound knot rfc5011", software) {
+		keys = oneOf(g, "", keys, fmt.Sprintf(", learned: %s, observed_at: %ds", oneOf(g, "[A]", "[B]", "[A, B]"), g.near()))
+	}
+	return "software: " + software + keys + g.maybe(4, ", restarts: [{at: %ds}]", g.near()) +
+		g.maybe(10, ", offline: [{at: %ds, for: %s}]", g.near(), oneOf(g, "1h", "3d")) +
+		g.maybe(10, ", tcp: false") + g.maybe(10, ", max_ttl: 6h")
+}
+
+func closeCall(seed uint64) populationtest.Case {
+	g := &closeCalls{Rand: rand.New(rand.NewPCG(seed, 145))}
+	c := populationtest.Case{Plan: g.plan(), Groups: "groups:\n"}
+	upstream := ""
+	for tier := range oneOf(g, 0, 0, 0, 1, 1, 2) {
+		life := oneOf(g, g.life(), "software: powerdns, anchors: [A, B]", "validation: 'off'")
+		c.Groups += fmt.Sprintf("- {name: cache%d, count: 1, users: 0, %s%s}\n", tier, life, upstream)
+		upstream = fmt.Sprintf(", upstream: cache%d", tier)
+	}
+	size := oneOf(g, "count: 1, users: 300", "count: 1, users: 300", "count: 300")
+	if size == "count: 300" && upstream == "" { // Without a shared date, chance would decide near a limit.
+		size += fmt.Sprintf(", born: %ds", -g.Int64N(input.Day))
+	}
+	c.Groups += fmt.Sprintf("- {name: isp, %s, %s%s}\n", size, g.life(), upstream)
+	return c
+}
+
+func TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother(t *testing.T) {
+	testsize.Long(t)
+	var inputs []uint64
+	for i := range *luckCases {
+		inputs = append(inputs, *luckFrom+i)
+	}
+	for _, number := range inputs {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			c := closeCall(number)
+			p, pop := c.Load(t)
+			seen := map[string]map[report.Decision]int{}
+			for seed := range uint64(8) {
+				for _, phase := range run(t, newJob(t, p, pop, seed)) {
+					if seen[phase.Step] == nil {
+						seen[phase.Step] = map[report.Decision]int{}
+					}
+					seen[phase.Step][phase.Decision]++
+				}
+			}
+			t.Log(seen)
+			for step, decisions := range seen {
+				if decisions[report.Go] > 0 && decisions[report.NoGo] > 0 {
+					t.Errorf("in %s the seeds give %v\n%s", step, decisions, c)
+				}
+			}
+		})
+	}
+}
