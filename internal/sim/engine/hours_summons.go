@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/keyset"
 )
 
 // Everybody with more users than the margin is screened, and so are the witnesses of such caches, however sound the
@@ -27,8 +26,8 @@ type summons struct {
 	Caches map[int]int64
 	// Only, unless it is empty, holds everybody who is at stake. Each has a position.
 	Only []stake
-	// DropsFrom is the start of the first phase in which a site drops a query.
-	DropsFrom int64
+	// DropsIn is the first phase in which a site drops a query, or the number of phases.
+	DropsIn int
 }
 
 func (*summons) String() string { return "witnesses" }
@@ -77,9 +76,9 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	if err != nil {
 		return nil, err
 	}
-	s, isSafe := summons{Claims: claims, DropsFrom: keyset.Never}, func(users int64) bool { return areSafe(claims, users) }
+	s, isSafe := summons{Claims: claims, DropsIn: r.Job.Phases()}, func(users int64) bool { return areSafe(claims, users) }
 	if phase := slices.IndexFunc(solved.Played, (*playedPhase).dropped); phase >= 0 {
-		s.DropsFrom = r.Job.root.Phases[phase].From
+		s.DropsIn = phase
 	}
 	s.Caches = maps.Clone(r.cacheStakes)
 	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return isSafe(users) })
@@ -101,11 +100,11 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 
 func (s *summons) do(ctx context.Context, t *thread, position int) (_ any, err error) {
 	rolls, r := newRolls(len(s.Claims)), &t.drawn
-	screen := t.job.newScreen(ctx, t.player.Scene, s.Claims[0].Phase, s.DropsFrom)
+	screen := t.job.newScreen(ctx, t.player.Scene, s.Claims[0].Phase, len(t.task.shares), s.DropsIn)
 	if len(s.Only) > 0 {
 		for i := position; i < len(s.Only) && err == nil; i += t.task.shards {
 			if err = t.job.drawStake(s.Only[i], r); err == nil {
-				err = s.call(screen, r, s.Only[i].Index, func() {}, rolls)
+				err = s.call(screen, r, s.Only[i].Index, rolls)
 			}
 		}
 		return rolls, err
@@ -113,14 +112,14 @@ func (s *summons) do(ctx context.Context, t *thread, position int) (_ any, err e
 	return rolls, t.eachShard(position, func(shard *population.Shard) (err error) {
 		for i := 0; i < shard.Len() && err == nil; i++ {
 			shard.Outline(i, r)
-			err = s.call(screen, r, shard.Index(i), func() { shard.Complete(i, r) }, rolls)
+			err = s.call(screen, r, shard.Index(i), rolls)
 		}
 		return err
 	})
 }
 
-// call enters a resolver in the rolls that it belongs in. It is only outlined until complete is called.
-func (s *summons) call(screen *screen, r *population.Resolver, index int, complete func(), rolls []roll) (err error) {
+// call enters a resolver in the rolls that it belongs in. It need only be outlined.
+func (s *summons) call(screen *screen, r *population.Resolver, index int, rolls []roll) (err error) {
 	j, own := screen.job, stake{Index: index, Users: max(s.Caches[index], r.Users), Shared: s.Caches[index] > 0}
 	var found finding
 	var caches []int
@@ -134,8 +133,11 @@ func (s *summons) call(screen *screen, r *population.Resolver, index int, comple
 			continue
 		}
 		if found.work == nil {
-			complete()
-			if found, err = screen.examine(j.standIn(*r, own, j.root.Sets[0].TTL)); err != nil {
+			var whole population.Resolver
+			if err = j.drawStake(own, &whole); err == nil {
+				found, err = screen.examine(j.standIn(whole, own, j.root.Sets[0].TTL))
+			}
+			if err != nil {
 				return err
 			}
 		}

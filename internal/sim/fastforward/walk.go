@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/internal/sim/resolver"
 )
 
@@ -19,7 +21,7 @@ const (
 // That one has been recorded, but not shown.
 func (p *Player) walk(now int64) int64 {
 	r := &p.r
-	last := p.Steps + stepsPerInterruption
+	last := cmp.Or(p.lastStep, p.Steps+stepsPerInterruption)
 	for repeatable := 0; ; {
 		r.Record(now)
 		next := r.Next()
