@@ -73,7 +73,7 @@ func (r *Resolver) mayHaveLearned(before int64) (keys keyset.Keys) {
 	if !r.tracksKeys() {
 		return 0
 	}
-	for rest := w.Phases[len(w.Phases)-1].Stolen & r.supported &^ r.store.Trusted; rest != 0; rest &= rest - 1 {
+	for rest := w.Phases[w.PhaseAt(before-1)].Stolen & r.supported &^ r.store.Trusted; rest != 0; rest &= rest - 1 {
 		key := rest & -rest
 		some, all := w.Publication(key, r.dataSites(), before)
 		if some.From >= some.To || b.Observed && some.To <= b.ObservedAt && b.ObservedAt < before {
