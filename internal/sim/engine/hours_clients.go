@@ -15,11 +15,19 @@ import (
 func (j *Job) sceneWith(
 	like *fastforward.Scene, until int64, change func(index int, cache *population.Resolver) *population.Resolver,
 ) *fastforward.Scene {
-	cache := func(index int) (r *population.Resolver, err error) {
-		if r, err = j.roster.Cache(index); err == nil {
-			r = change(index, r)
+	var changed sync.Map // A cache is asked for with each of its behaviours.
+	cache := func(index int) (*population.Resolver, error) {
+		r, err := j.roster.Cache(index)
+		if err != nil {
+			return nil, err
+		} else if len(r.Behaviours) == 1 {
+			return change(index, r), nil
 		}
-		return r, err
+		known, ok := changed.Load(index)
+		if !ok {
+			known, _ = changed.LoadOrStore(index, change(index, r))
+		}
+		return known.(*population.Resolver), nil
 	}
 	return &fastforward.Scene{Root: j.root, Shares: like.Shares, Until: until, Cache: cache}
 }

@@ -8,8 +8,11 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/report"
 )
@@ -131,21 +134,38 @@ func TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother(t *testing.T) {
 			t.Parallel()
 			c := closeCall(number)
 			p, pop := c.Load(t)
-			seen := map[string]map[report.Decision]int{}
-			for seed := range uint64(8) {
-				for _, phase := range run(t, newJob(t, p, pop, seed)) {
-					if seen[phase.Step] == nil {
-						seen[phase.Step] = map[report.Decision]int{}
-					}
-					seen[phase.Step][phase.Decision]++
-				}
-			}
-			t.Log(seen)
-			for step, decisions := range seen {
-				if decisions[report.Go] > 0 && decisions[report.NoGo] > 0 {
-					t.Errorf("in %s the seeds give %v\n%s", step, decisions, c)
-				}
+			if seen := goesBesideNoGoes(t, p, pop); len(seen) > 0 {
+				t.Errorf("%v\n%s", seen, c)
 			}
 		})
 	}
+}
+
+// goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another.
+// The records alone make a no-go, so only a few seeds need the whole rehearsal.
+func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (found []string) {
+	t.Helper()
+	const seeds, mostRehearsed = 16, 3
+	goes, noGoes := map[int][]uint64{}, map[int]int{}
+	for seed := range uint64(seeds) {
+		for i, phase := range must.Have(newJob(t, p, pop, seed).ByTheRecords(t.Context())) {
+			switch phase.Decision {
+			case report.Go:
+				goes[i] = append(goes[i], seed)
+			case report.NoGo:
+				noGoes[i]++
+			default:
+			}
+		}
+	}
+	for i, count := range noGoes {
+		for _, seed := range goes[i][:min(len(goes[i]), mostRehearsed)] {
+			phase := run(t, newJob(t, p, pop, seed))[i]
+			t.Log("close call:", phase.Reason())
+			if phase.Decision == report.Go {
+				found = append(found, fmt.Sprintf("%s is a go on seed %d, and a no-go on %d of %d", phase.Step, seed, count, seeds))
+			}
+		}
+	}
+	return found
 }
