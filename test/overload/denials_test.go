@@ -38,6 +38,21 @@ func TestNobodyValidatesWhoseDenialsDoNotFit(t *testing.T) {
 	}
 }
 
+// The margin is of 100,000 users, and a PowerDNS with 90,000 fails at some hours of its site's outage.
+func TestUsersInDoubtForDenialsComeOffTheMargin(t *testing.T) {
+	const (
+		sites = "{name: a, share: 100%}, {name: isle, share: 0%, tcp_per_second: 100}, {name: east, share: 0%"
+		some  = "{name: isp, count: 1, users: 9830000, site: a}, {name: isle, count: 1, users: 80000, site: isle}, " +
+			"{name: bank, count: 1, users: 90000, software: powerdns, site: east}"
+	)
+	if p := withLargeDenials(t, sites+"}", some)[1]; p.Decision != report.Go || p.Limit.Margin != 20_000 {
+		t.Error(p.Reason())
+	}
+	if p := withLargeDenials(t, sites+", outages: [{from: 14d, for: 2h}]}", some)[1]; p.LuckOf != "bank-1" {
+		t.Error(p.Reason())
+	}
+}
+
 func TestAGoNeedsRoomForTheDenialsThatTakeToTCP(t *testing.T) {
 	const isp, small = "{name: isp, count: 300, users: 1000, software: unbound", "{name: a, tcp_per_second: 900}"
 	const halves = "{name: a, share: 50%, tcp_per_second: 900}, {name: b, share: 50%"

@@ -56,6 +56,11 @@ func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
 		{"software: dnsmasq, anchor_refresh: {every: 1d}", nil, 0, 0, report.Go},
 		{"software: resolved, anchors: [A, B]", frozen, 0, 100, report.Undecided},
 		{"anchors: [A, B], state: lost, offline: [{at: 89d, for: 2d}]", nil, 0, 10, report.Undecided},
+		{"software: bind, " + fixed, nil, 0, 10, report.Undecided},
+		{"anchors: [A, B], state: lost", nil, 0, 10, report.Undecided},
+		{"validation: 'off', upstream: sound", []string{"1%", "1%, except: validation-off"}, 0, 0, report.Go},
+		{"validation: 'off', upstream: plain}, {name: plain, count: 1, users: 0, validation: 'off', upstream: old}, " +
+			"{name: old, count: 1, users: 0, " + fixed, []string{"1%", "1%, except: validation-off"}, 0, 10, report.Undecided},
 		{"site: near", frozen, 0, 90, report.Undecided},
 		{"site: far", frozen, 10, 90, report.NoGo},
 	} {
@@ -66,6 +71,16 @@ func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
 		}
 		if phases[0].Exposed != nil || phases[1].Exposed.Users < 90 || phases[1].Decision != report.Go {
 			t.Errorf("{%s}: the theft itself should expose everybody, and decide nothing: %s", c.fields, phases[1].Reason())
+		}
+	}
+}
+
+func TestTheLimitThatIsBrokenMostIsNamed(t *testing.T) {
+	const wrongClock = ", clock_offset: 400d}, {name: fixed, count: 1, updates: manual, anchors: [A, B], users: "
+	for exposed, want := range map[string]report.Rule{"500": report.RuleExposed, "50": report.RuleSustained} {
+		last := run(t, afterTheft(t, "users: 20, anchors: [B]"+wrongClock+exposed, "1%", "1%, peak: 100%"))[3]
+		if last.Decision != report.NoGo || last.Limit.Rule != want {
+			t.Errorf("with %s users on the fixed anchor: %s", exposed, last.Reason())
 		}
 	}
 }

@@ -80,26 +80,28 @@ func (g *closeCalls) plan() string {
 	}
 	end := at + soon()
 	fault := g.maybe(5, ", faults: [{from: %ds, for: %s, kind: bad-signatures}]", min(g.near(), end-1), oneOf(g, "3h", "9h"))
-	sites := g.maybe(4, "sites: [{name: a, share: 70%%}, {name: b, share: 30%%, propagation: %s}]", oneOf(g, "20m", "9h"))
+	sites := g.maybe(4, "sites: [{name: a, share: 70%%}, {name: b, share: 30%%, propagation: %s}]", oneOf(g, "20m", "9h", "2d"))
+	validity := oneOf(g, 21*day, 21*day, 21*day, 10*day+hour, 10*day+hour+max(first, g.ttl))
 	return fmt.Sprintf(`start: 2027-01-01
 end: %ds
-zone: {dnskey_ttl: %ds, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}%s}
+zone: {dnskey_ttl: %ds, signature_validity: %ds, resign_every: 10d, zsk: {algorithm: RSASHA256}%s}
 keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
 steps: [%s]
 limits: {users_failing: 1%%}
 %s
-`, end, first, fault, strings.Join(steps, ", "), sites)
+`, end, first, validity, fault, strings.Join(steps, ", "), sites)
 }
 
 // life returns the fields of a resolver that has most of what it needs.
 func (g *closeCalls) life() string {
-	software := oneOf(g, profile.Names()...)
+	software := oneOf(g, append(profile.Names(), "bind", "unbound", "knot")...)
 	keys := oneOf(g, "", ", anchors: [A, B]", ", anchors: [A, B]",
 		fmt.Sprintf(", installs: [{at: %ds, anchors: %s}]", g.near(), oneOf(g, "[A, B]", "[A, B]", "[B]")),
 		", anchor_refresh: {every: 1d}")
 	if strings.Contains("bind unbound knot rfc5011", software) {
-		keys = oneOf(g, "", keys, fmt.Sprintf(", learned: %s, observed_at: %ds", oneOf(g, "[A]", "[B]", "[A, B]"), g.near()))
+		seen := fmt.Sprintf(", learned: %s, observed_at: %ds", oneOf(g, "[A]", "[B]", "[A, B]"), g.near())
+		keys = oneOf(g, "", keys, seen, seen)
 	}
 	return "software: " + software + keys + g.maybe(4, ", restarts: [{at: %ds}]", g.near()) +
 		g.maybe(10, ", offline: [{at: %ds, for: %s}]", g.near(), oneOf(g, "1h", "3d")) +
@@ -134,16 +136,16 @@ func TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother(t *testing.T) {
 			t.Parallel()
 			c := closeCall(number)
 			p, pop := c.Load(t)
-			if seen := goesBesideNoGoes(t, p, pop); len(seen) > 0 {
+			if seen, _ := goesBesideNoGoes(t, p, pop); len(seen) > 0 {
 				t.Errorf("%v\n%s", seen, c)
 			}
 		})
 	}
 }
 
-// goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another.
-// The records alone make a no-go, so only a few seeds need the whole rehearsal.
-func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (found []string) {
+// goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether the
+// records are. Those alone make a no-go, so only a few seeds need the whole rehearsal.
+func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (found []string, differ bool) {
 	t.Helper()
 	const seeds, mostRehearsed = 16, 3
 	goes, noGoes := map[int][]uint64{}, map[int]int{}
@@ -161,11 +163,12 @@ func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (f
 	for i, count := range noGoes {
 		for _, seed := range goes[i][:min(len(goes[i]), mostRehearsed)] {
 			phase := run(t, newJob(t, p, pop, seed))[i]
+			differ = true
 			t.Log("close call:", phase.Reason())
 			if phase.Decision == report.Go {
 				found = append(found, fmt.Sprintf("%s is a go on seed %d, and a no-go on %d of %d", phase.Step, seed, count, seeds))
 			}
 		}
 	}
-	return found
+	return found, differ
 }

@@ -46,8 +46,11 @@ func TestNoGoRestsOnLuckUnderAVeryThinMargin(t *testing.T) {
 		"a cache that is not among the largest": plainCache + `
 - {name: old, count: 500, users: 10000}
 - {name: box, count: 10, upstream: isp, ` + lateKey + "}",
-		"one among too many to replay": `
+		"one among many that the screen clears": `
 - {name: old, count: 5000, users: 1000, born: -400d}
+- {name: box, count: 1, users: 10, ` + lateKey + "}",
+		"one among too many to replay": `
+- {name: old, count: 5000, users: 1000, loss: 0.001%}
 - {name: box, count: 1, users: 10, ` + lateKey + "}",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +78,7 @@ func TestNoGoRestsOnTheHourAtWhichALastCopyExpires(t *testing.T) {
 	}
 }
 
-func TestNoMarginIsTooThinWhereNobodyIsExposed(t *testing.T) {
+func TestNoMarginIsTooThinWhereTheScreenClearsEverybody(t *testing.T) {
 	const groups = plainCache + `
 - {name: own, count: 5000, restarts: [{mean_gap: 9d}], clock_offset: {uniform: [-5m, 5m]}, clock_drift_ppm: 50}
 - {name: box, count: 5000, software: dnsmasq, installs: [{at: {uniform: [6d, 59d]}, anchors: [A, B]}], upstream: isp}`
@@ -87,7 +90,7 @@ func TestNoMarginIsTooThinWhereNobodyIsExposed(t *testing.T) {
 }
 
 func TestATooThinMarginSaysWhatWouldDo(t *testing.T) {
-	const groups = "\n- {name: all, count: 5000, users: 20, born: -400d}"
+	const groups = "\n- {name: all, count: 5000, users: 20, loss: 0.001%}"
 	thin := run(t, thinJob(t, "0.01%", groups, 1))[2]
 	if thin.Decision != report.Undecided || !strings.Contains(thin.Reason(), "too thin to rule out luck") {
 		t.Fatal(thin.Reason())
@@ -98,10 +101,10 @@ func TestATooThinMarginSaysWhatWouldDo(t *testing.T) {
 	}
 }
 
-// The rule that spares a resolver its replays is checked by them.
-func TestNoHourHarmsAResolverThatIsNotExposed(t *testing.T) {
+// The screen that spares a resolver its replays is checked by them.
+func TestNoHourHarmsAResolverThatTheScreenClears(t *testing.T) {
 	testsize.Long(t)
-	seeds := []uint64{1559, 2329, 2449, 3553, 3865} // These have failed.
+	seeds := []uint64{229, 1559, 2329, 2449, 3553, 3865} // These have failed.
 	for i := range *futureCases {
 		seeds = append(seeds, *futureFrom+i)
 	}
@@ -127,7 +130,7 @@ func TestNoHourHarmsAResolverThatIsNotExposed(t *testing.T) {
 	}
 }
 
-// nearlyQuiet returns a sound rollover, and resolvers whose clocks and installs are about as the rule allows.
+// nearlyQuiet returns a sound rollover, and resolvers whose clocks and installs are nearly harmless.
 func nearlyQuiet(seed uint64) populationtest.Case {
 	r := rand.New(rand.NewPCG(seed, 58))
 	pick := func(options ...string) string { return options[r.IntN(len(options))] }

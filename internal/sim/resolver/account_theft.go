@@ -21,6 +21,8 @@ type trust struct {
 	// unsure holds the keys that only the simulation's luck has kept from it. That shows a resolver each revocation as
 	// soon as any of its servers has it, and a new key only once all have.
 	unsure keyset.Keys
+	// lax is set if it then passes on what it cannot validate.
+	lax bool
 }
 
 // getsKeySets reports whether a running resolver that stands so surely receives the root's key sets, and heeds them.
@@ -43,7 +45,7 @@ func (c *Account) noteTrust(r *Resolver) {
 	case r.profile.StaticDropsRevoked:
 		e.unsure = (e.unsure | lost) & r.life.image
 	}
-	e.held = r.store.Trusted
+	e.held, e.lax = r.store.Trusted, b.Validation != population.Enforcing || r.store.Off
 	e.possible = e.held | (e.unsure|r.evidence.unsure.leapt|r.mayHaveLearned(c.phaseEnd))&^e.dropped
 	e.possible |= r.restoredByStart()
 	seen := b.Observed && c.gaps.To <= b.ObservedAt && b.ObservedAt < c.phaseEnd
@@ -94,6 +96,9 @@ func (r *Resolver) mayHaveLearned(before int64) (keys keyset.Keys) {
 	}
 	return keys
 }
+
+// TakesOnTrust reports whether it does not enforce validation at the end of a phase with a stolen key.
+func (c *Account) TakesOnTrust(phase int) bool { return c.Records[phase].trust.lax }
 
 // MayTrust returns the keys that any of a resolver's behaviours may trust at the end of a phase with a stolen key.
 // An opaque one without candidates may trust any.

@@ -9,7 +9,7 @@
 //	ailing.go                    outages, and sets that are unsound or have expired
 //	discord.go, rift.go          the times in which the sites differ in their key sets, or in their ZSKs
 //	copies.go                    how long caches may hold what the root has replaced
-//	hazard.go, unsteady.go       what one fetch may meet and the next miss
+//	hazard.go                    what one fetch may meet and the next miss
 //	foresight.go                 all that it knows of the plan as a whole
 //	prelude.go                   the time before a resolver's first simulated event
 package root
