@@ -48,7 +48,7 @@ func TestUsersInDoubtForDenialsComeOffTheMargin(t *testing.T) {
 	if p := withLargeDenials(t, sites+"}", some)[1]; p.Decision != report.Go || p.Limit.Margin != 20_000 {
 		t.Error(p.Reason())
 	}
-	if p := withLargeDenials(t, sites+", outages: [{from: 14d, for: 2h}]}", some)[1]; p.LuckOf != "bank-1" {
+	if p := withLargeDenials(t, sites+", outages: [{from: 11d22h, for: 3h}]}", some)[1]; p.LuckOf != "bank-1" {
 		t.Error(p.Reason())
 	}
 }

@@ -195,7 +195,8 @@ func TestARestartInAGapMayBringAStolenKeyBack(t *testing.T) {
 	const fixed, before = "updates: manual, ", "settings_before: [{at: 20d, changed_by: "
 	for settings, want := range map[string]int64{
 		fixed + before + "90d, edns: 1400}]":                              1,
-		fixed + before + "30d, edns: 1400}]":                              0,
+		fixed + before + "30d, edns: 1400}]":                              1,
+		before + "30d, validation: 'off'}]":                               0,
 		before + "90d, validation: 'off'}]":                               1,
 		"observed_at: 70d, learned: [B], " + before + "70d, edns: 1400}]": 0,
 		fixed + "validation: 'off', state: lost, read_only_from: 10d, " +

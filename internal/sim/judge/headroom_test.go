@@ -20,7 +20,7 @@ func TestHeadroomFindsEveryBreak(t *testing.T) {
 		return keyset.Span{From: from, To: from + 1 + r.Int64N(1500)}
 	}
 	for range 200 {
-		limits := fmt.Sprintf("{users_failing: 2%%, peak: 4%%, grace: %dm, for: %dm}", r.IntN(60), r.IntN(20))
+		limits := fmt.Sprintf("{users_failing: 2%%, peak: 4%%, after: %dm, for: %dm}", r.IntN(60), r.IntN(20))
 		w, members := newWorld("2030-01-01T00:00:20Z", "1h", "3h", "4h", limits), []member{failing(1000)}
 		for range r.IntN(5) {
 			s := span()
