@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -99,7 +100,7 @@ func (g *closeCalls) life() string {
 	keys := oneOf(g, "", ", anchors: [A, B]", ", anchors: [A, B]",
 		fmt.Sprintf(", installs: [{at: %ds, anchors: %s}]", g.near(), oneOf(g, "[A, B]", "[A, B]", "[B]")),
 		", anchor_refresh: {every: 1d}")
-	if strings.Contains("bind unbound knot rfc5011", software) {
+	if slices.Contains([]string{"bind", "unbound", "knot", "rfc5011"}, software) {
 		seen := fmt.Sprintf(", learned: %s, observed_at: %ds", oneOf(g, "[A]", "[B]", "[A, B]"), g.near())
 		keys = oneOf(g, "", keys, seen, seen)
 	}

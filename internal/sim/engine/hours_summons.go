@@ -76,7 +76,8 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	if err != nil {
 		return nil, err
 	}
-	s, isSafe := summons{Claims: claims, DropsIn: r.Job.Phases()}, func(users int64) bool { return areSafe(claims, users) }
+	s := summons{Claims: claims, DropsIn: r.Job.Phases()}
+	isSafe := func(users int64) bool { return areSafe(claims, users) }
 	if phase := slices.IndexFunc(solved.Played, (*playedPhase).dropped); phase >= 0 {
 		s.DropsIn = phase
 	}

@@ -186,7 +186,7 @@ func (p *Player) Run(end int64) error {
 		}
 		p.Steps++
 		if p.lastStep > 0 && p.Steps > p.lastStep {
-			return &Exhausted{p.now}
+			return &ExhaustedError{p.now}
 		}
 		if (p.Steps >= p.interruptAt || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
 			p.rehearsed, p.interruptAt = 0, p.Steps+stepsPerInterruption
