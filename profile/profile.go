@@ -4,8 +4,6 @@
 // departs from it is a named setting, so that users can describe their own.
 package profile
 
-import "math"
-
 // Profile is how one program treats trust anchors, caches and the network.
 // Durations are seconds. Settings describes each field under the name that users give it.
 type Profile struct {
@@ -199,10 +197,10 @@ func (p *Profile) CappedTTL(ttl int64) int64 {
 	if p.MaxTTL > 0 {
 		ttl = min(ttl, p.MaxTTL)
 	}
-	return min(p.Haste.OfCache.Shorten(ttl), max(ttl, math.MaxInt32))
+	return p.Haste.OfCache.Shorten(ttl)
 }
 
-// Haste is the parts per billion by which a timer ends early, or late if it is negative.
+// Haste is the parts per billion by which a timer ends early.
 type Haste int64
 
 // Shorten returns what it leaves of a time.

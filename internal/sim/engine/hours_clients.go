@@ -11,9 +11,9 @@ import (
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// sceneWith returns one like another, with its own end and changed caches.
+// sceneWith returns one like another, with changed caches.
 func (j *Job) sceneWith(
-	like *fastforward.Scene, until int64, change func(index int, cache *population.Resolver) *population.Resolver,
+	like *fastforward.Scene, change func(index int, cache *population.Resolver) *population.Resolver,
 ) *fastforward.Scene {
 	var changed sync.Map // A cache is asked for with each of its behaviours.
 	cache := func(index int) (*population.Resolver, error) {
@@ -29,12 +29,12 @@ func (j *Job) sceneWith(
 		}
 		return known.(*population.Resolver), nil
 	}
-	return &fastforward.Scene{Root: j.root, Shares: like.Shares, Until: until, Cache: cache}
+	return &fastforward.Scene{Root: j.root, Shares: like.Shares, Until: like.Until, Cache: cache}
 }
 
 // retimed returns the scene of a replay. The hours of the caches above the resolver are part of its luck.
 func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scene {
-	return rp.job.sceneWith(rp.scene, rp.scene.Until, func(index int, r *population.Resolver) *population.Resolver {
+	return rp.job.sceneWith(rp.scene, func(index int, r *population.Resolver) *population.Resolver {
 		if _, isAbove := slices.BinarySearch(rp.above, index); isAbove {
 			return new(t.of(*r))
 		} else if index == rp.Index {

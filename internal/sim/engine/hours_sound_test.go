@@ -70,9 +70,9 @@ func TestAGoStandsIfTheTimersOfAFleetDrift(t *testing.T) {
 
 // The same number of resolvers is too many if each takes more work, wherever that is done.
 func TestReplaysAreBoundedByTheirWork(t *testing.T) {
-	const lossy = "{name: box, count: 20, software: bind, loss: 0.001%"
-	for more, tooMuch := range map[string]bool{"": false, ", clock_offset: 400d, restarts: [{mean_gap: 2h}]": true} {
-		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%, except: [clock-error]}", lossy+more+"}").Load(t)
+	const some = "{name: box, count: 30, software: bind, restarts: [{mean_gap: 2h}]"
+	for more, tooMuch := range map[string]bool{"": false, ", clock_offset: 400d": true} {
+		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%, except: [clock-error]}", some+more+"}").Load(t)
 		var needed []int64
 		for _, threads := range []int{1, 3} {
 			phases, _, err := newJob(t, p, pop, 1).Run(t.Context(), engine.Options{Threads: threads})

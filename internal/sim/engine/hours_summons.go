@@ -3,31 +3,23 @@ package engine
 import (
 	"context"
 	"maps"
-	"math/bits"
+	"reflect"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 )
 
-// Everybody with more users than the margin is screened, and so are the witnesses of such caches, however sound the
-// root looks. Either all whom that does not clear are replayed, or else the phase is no go. None is ever left out to
-// bound the work.
-
-// mostWork is what the replays of one phase may take, by the screen's count for a single replay of each.
-func (j *Job) mostWork() int64 {
-	const always, each = 20_000_000, 100
-	return always + each*int64(j.roster.Len())
-}
+// Everybody with more users than the margin is replayed, and so are the witnesses of such caches, however sound the
+// root looks. Of those who are alike, the largest stands for all. If that is too much work, the phase is no go.
+// Nobody is ever left out to bound it.
 
 // A summons is the errand that finds who is to be replayed for some claims.
 type summons struct {
 	Claims []claim
 	// Caches holds the stakes of those that are at stake.
 	Caches map[int]int64
-	// Only, unless it is empty, holds everybody who is at stake. Each has a position.
-	Only []stake
-	// DropsIn is the first phase in which a site drops a query, or the number of phases.
-	DropsIn int
 }
 
 func (*summons) String() string { return "witnesses" }
@@ -41,6 +33,18 @@ type roll struct {
 	// Work is what the replays would take with the claim's grain, with twice that, with four times, and so on.
 	// Once any is too much, it and the lists are no longer kept up.
 	Work [64]int64
+
+	// recent holds the last few kinds among the Replayed, since most resolvers are like their neighbours.
+	recent []kind
+}
+
+// A kind is all who are no caches, have the same behaviours, and have fared the same up to a phase's end.
+// A replay draws all else anew, so they differ only in their users.
+type kind struct {
+	behaviours []population.Behaviour
+	own        fortune
+	largest    stake
+	work       int64
 }
 
 func newRolls(count int) []roll {
@@ -76,21 +80,12 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	if err != nil {
 		return nil, err
 	}
-	s := summons{Claims: claims, DropsIn: r.Job.Phases()}
-	isSafe := func(users int64) bool { return areSafe(claims, users) }
-	if phase := slices.IndexFunc(solved.Played, (*playedPhase).dropped); phase >= 0 {
-		s.DropsIn = phase
-	}
-	s.Caches = maps.Clone(r.cacheStakes)
-	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return isSafe(users) })
-	rolls, positions := newRolls(len(s.Claims)), r.Job.Shards()
-	if safe := slices.IndexFunc(stakes, func(s stake) bool { return isSafe(s.Users) }); safe == 0 {
+	rolls, s := newRolls(len(claims)), summons{claims, maps.Clone(r.cacheStakes)}
+	if areSafe(claims, stakes[0].Users) {
 		return rolls, nil
-	} else if safe > 0 && len(s.Caches) == 0 { // That spares a pass over everybody.
-		const each = 8
-		s.Only, positions = stakes[:safe], (safe+each-1)/each
 	}
-	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, claims).with(&s, min(positions, mostPositions)))
+	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return areSafe(claims, users) })
+	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, claims).with(&s, min(r.Job.Shards(), mostPositions)))
 	for _, part := range parts {
 		for k := range part {
 			rolls[k].add(&part[k])
@@ -99,84 +94,135 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	return rolls, err
 }
 
-func (s *summons) do(ctx context.Context, t *thread, position int) (_ any, err error) {
-	rolls, r := newRolls(len(s.Claims)), &t.drawn
-	screen := t.job.newScreen(ctx, t.player.Scene, s.Claims[0].Phase, len(t.task.shares), s.DropsIn)
-	if len(s.Only) > 0 {
-		for i := position; i < len(s.Only) && err == nil; i += t.task.shards {
-			if err = t.job.drawStake(s.Only[i], r); err == nil {
-				err = s.call(screen, r, s.Only[i].Index, rolls)
-			}
-		}
-		return rolls, err
-	}
+func (s *summons) do(ctx context.Context, t *thread, position int) (any, error) {
+	rolls, m := newRolls(len(s.Claims)), t.job.newMeter(ctx, t.player.Scene)
 	return rolls, t.eachShard(position, func(shard *population.Shard) (err error) {
 		for i := 0; i < shard.Len() && err == nil; i++ {
-			shard.Outline(i, r)
-			err = s.call(screen, r, shard.Index(i), rolls)
+			shard.Outline(i, &t.drawn)
+			index := shard.Index(i)
+			c := called{stake: stake{index, max(s.Caches[index], t.drawn.Users), s.Caches[index] > 0}, meter: m}
+			for k := 0; k < len(rolls) && err == nil; k++ {
+				err = s.call(&c, &t.shardRecords, s.Claims[k], &rolls[k])
+			}
 		}
 		return err
 	})
 }
 
-// call enters a resolver in the rolls that it belongs in. It need only be outlined.
-func (s *summons) call(screen *screen, r *population.Resolver, index int, rolls []roll) (err error) {
-	j, own := screen.job, stake{Index: index, Users: max(s.Caches[index], r.Users), Shared: s.Caches[index] > 0}
-	var found finding
-	var caches []int
-	for k, b := range s.Claims {
-		roll := &rolls[k]
-		least := roll.doublings(j)
-		if caches == nil && len(s.Caches) > 0 && isWitness(r, b.grain()<<least) {
-			caches = append(j.cachesAbove(r), index)
+// called is what has been found out about one resolver, for any claim. Its other fields are filled in when needed.
+type called struct {
+	stake
+	meter  *meter
+	whole  *population.Resolver
+	own    *fortune
+	work   work
+	caches []int
+}
+
+// call enters the resolver at hand, which is outlined, in a claim's roll if it belongs there.
+func (s *summons) call(c *called, records *shardRecords, b claim, roll *roll) error {
+	j, r := records.job, &records.drawn
+	grain := b.grain() << roll.doublings(j)
+	if c.Users >= grain {
+		if err := roll.replay(c, records, b); err != nil {
+			return err
 		}
-		if s.plays(r, own, caches, b.grain()<<least) == 0 {
+	}
+	if len(s.Caches) == 0 || !isWitness(r, grain) {
+		return nil
+	}
+	if c.caches == nil {
+		c.caches = append(j.cachesAbove(r), c.Index)
+	}
+	for _, cache := range c.caches {
+		if s.Caches[cache] < grain {
 			continue
 		}
-		if found.work == nil {
-			var whole population.Resolver
-			if err = j.drawStake(own, &whole); err == nil {
-				found, err = screen.examine(j.standIn(whole, own, j.root.Sets[0].TTL))
-			}
-			if err != nil {
-				return err
-			}
+		work, err := c.workBy(b.Phase)
+		if err != nil {
+			return err
 		}
-		if found.from > b.Phase {
-			continue
+		for n, grain := 0, b.grain(); grain <= s.Caches[cache] && isWitness(r, grain); n, grain = n+1, 2*grain {
+			roll.Work[n] += work * max(hoursInAll*min(r.Users, grain)/grain, hoursInAll/witnessesPerGrain)
 		}
-		for n := least; n < bits.LeadingZeros64(uint64(b.grain()))-1; n++ {
-			roll.Work[n] += s.plays(r, own, caches, b.grain()<<n) * found.work.through(b.Phase)
-		}
-		if least == 0 {
-			s.enter(roll, r, own, caches, b.grain())
+		if grain == b.grain() {
+			roll.Stakes[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
+			roll.Witnesses[cache] = append(roll.Witnesses[cache], c.Index)
 		}
 	}
 	return nil
 }
 
-// plays returns about how often a resolver is replayed under some grain, for its own sake and as a witness.
-func (s *summons) plays(r *population.Resolver, own stake, caches []int, grain int64) (plays int64) {
-	hours := int64(firstHours * len(retimings))
-	if own.Users >= grain {
-		plays = hours
+// replay enters one for its own sake, unless a larger one of its kind is there.
+func (r *roll) replay(c *called, records *shardRecords, b claim) error {
+	const mostRecent = 16
+	is, err := c.kindBy(records, b.Phase)
+	if err != nil {
+		return err
 	}
-	for _, cache := range caches {
-		if s.Caches[cache] >= grain && isWitness(r, grain) {
-			plays += min(max(hours*r.Users/grain, hours/witnessesPerGrain), hours)
+	i := slices.IndexFunc(r.recent, func(k kind) bool {
+		return !c.Shared && !k.largest.Shared && k.own.equals(is.own) && reflect.DeepEqual(k.behaviours, is.behaviours)
+	})
+	if i < 0 {
+		if is.work, err = c.workBy(b.Phase); err != nil {
+			return err
+		}
+		r.recent = append(r.recent[max(len(r.recent)+1-mostRecent, 0):], is)
+		i = len(r.recent) - 1
+	}
+	k := &r.recent[i]
+	if c.Users <= k.largest.Users {
+		return nil
+	}
+	for n, grain := 0, b.grain(); grain <= c.Users; n, grain = n+1, 2*grain {
+		if grain > k.largest.Users {
+			r.Work[n] += k.work * hoursInAll
 		}
 	}
-	return plays
+	if k.largest.Users > 0 {
+		delete(r.Replayed, k.largest.Index)
+		delete(r.Stakes, k.largest.Index)
+	}
+	k.largest, r.Replayed[c.Index], r.Stakes[c.Index] = c.stake, true, c.stake
+	return nil
 }
 
-func (s *summons) enter(roll *roll, r *population.Resolver, own stake, caches []int, grain int64) {
-	if own.Users >= grain {
-		roll.Replayed[own.Index], roll.Stakes[own.Index] = true, own
+func (c *called) draw() error {
+	if c.whole != nil {
+		return nil
 	}
-	for _, cache := range caches {
-		if s.Caches[cache] >= grain && isWitness(r, grain) {
-			roll.Stakes[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
-			roll.Witnesses[cache] = append(roll.Witnesses[cache], own.Index)
-		}
+	c.whole = new(population.Resolver)
+	return c.meter.job.drawStake(c.stake, c.whole)
+}
+
+// workBy returns that of one of its replays, up to a phase's end.
+func (c *called) workBy(phase int) (_ int64, err error) {
+	if err = c.draw(); err == nil && c.work == nil {
+		c.work, err = c.meter.whole(c.whole)
 	}
+	if err != nil {
+		return 0, err
+	}
+	return c.work[phase], nil
+}
+
+// kindBy returns its kind up to a phase's end, as yet without a member.
+func (c *called) kindBy(records *shardRecords, phase int) (kind, error) {
+	err := c.draw()
+	if err == nil && c.own == nil {
+		outlined := records.drawn
+		records.drawn, c.own = *c.whole, new(fortune)
+		*c.own, err = records.fortune()
+		records.drawn = outlined
+	}
+	if err != nil {
+		return kind{}, err
+	}
+	j := records.job
+	own := fortune{failing: keyset.Without(c.own.failing, []keyset.Span{{From: j.root.Phases[phase].To, To: keyset.Never}})}
+	if j.frames[phase].LimitsExposure() {
+		own.stolen = c.own.stolen
+	}
+	alike := retiming{change: func(b *population.Behaviour, _ draw.Key) { b.Users = 0 }}.of(*c.whole)
+	return kind{behaviours: alike.Behaviours, own: own}, nil
 }

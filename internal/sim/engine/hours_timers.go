@@ -67,12 +67,9 @@ type retry struct {
 	number int64
 }
 
-// key returns a resolver's in that replay.
-func (t retry) key(own draw.Key) draw.Key { return draw.Key(own.For(purposeHours).At(t.number)) }
-
 // of returns a resolver as it is in that replay.
 func (t retry) of(r population.Resolver) population.Resolver {
-	r.Key = t.key(r.Key)
+	r.Key = draw.Key(r.Key.For(purposeHours).At(t.number))
 	return t.retiming.of(r)
 }
 

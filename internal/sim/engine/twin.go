@@ -133,7 +133,6 @@ func (j *Job) sceneWithout(s *fastforward.Scene) (*fastforward.Scene, error) {
 		return nil, err
 	}
 	other := &fastforward.Scene{Root: sound.Root, Shares: cmp.Or(sound.shares, s.Shares), Until: s.Until}
-	other.MostSteps = s.MostSteps
 	other.Cache = func(index int) (*population.Resolver, error) {
 		cache, err := s.Cache(index)
 		if err != nil {

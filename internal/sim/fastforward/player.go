@@ -66,8 +66,6 @@ type Player struct {
 	rehearsed int
 	// interruptAt is the Steps at which that is next due.
 	interruptAt int64
-	// lastStep, unless zero, is the Steps at which the resolver has had the scene's MostSteps.
-	lastStep int64
 	// end is the second before which it plays. If final is set, the resolver will never go on from there.
 	end   int64
 	final bool
@@ -157,9 +155,6 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	}
 	p.final, p.end = final, end
 	p.Starts++
-	if p.lastStep = 0; p.Scene.MostSteps > 0 {
-		p.lastStep = p.Steps + p.Scene.MostSteps
-	}
 	asked := end
 	if p.Account != nil || p.Watch != nil || p.history != nil {
 		asked = keyset.Always
@@ -185,9 +180,6 @@ func (p *Player) Run(end int64) error {
 			p.handle(now)
 		}
 		p.Steps++
-		if p.lastStep > 0 && p.Steps > p.lastStep {
-			return &ExhaustedError{p.now}
-		}
 		if (p.Steps >= p.interruptAt || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
 			p.rehearsed, p.interruptAt = 0, p.Steps+stepsPerInterruption
 			if err := cmp.Or(p.Interrupted(), p.history.grow(p.Allocate)); err != nil {

@@ -1,8 +1,6 @@
 package fastforward
 
 import (
-	"cmp"
-
 	"halvard.example/rollcall/internal/sim/resolver"
 )
 
@@ -21,7 +19,7 @@ const (
 // That one has been recorded, but not shown.
 func (p *Player) walk(now int64) int64 {
 	r := &p.r
-	last := cmp.Or(p.lastStep, p.Steps+stepsPerInterruption)
+	last := p.Steps + stepsPerInterruption
 	for repeatable := 0; ; {
 		r.Record(now)
 		next := r.Next()

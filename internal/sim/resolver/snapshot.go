@@ -18,9 +18,6 @@ type Holding struct {
 // Holding returns that of a resolver in this State.
 func (s *State) Holding() Holding { return Holding{s.store.Trusted, s.life.on, s.evidence.open} }
 
-// Anchors returns the states of its keys.
-func (s *State) Anchors() rfc5011.States { return s.store.States }
-
 // Snapshot is what an observer can see of a resolver between two events.
 type Snapshot struct {
 	On     bool
