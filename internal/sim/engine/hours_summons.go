@@ -143,7 +143,7 @@ func (s *summons) call(c *called, records *shardRecords, b claim, roll *roll) er
 			return err
 		}
 		for n, grain := 0, b.grain(); grain <= s.Caches[cache] && isWitness(r, grain); n, grain = n+1, 2*grain {
-			roll.Work[n] += work * max(hoursInAll*min(r.Users, grain)/grain, hoursInAll/witnessesPerGrain)
+			roll.Work[n] += work * max(draw.MulDiv(hoursInAll, min(r.Users, grain), grain), hoursInAll/witnessesPerGrain)
 		}
 		if grain == b.grain() {
 			roll.Stakes[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
