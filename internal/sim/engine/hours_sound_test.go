@@ -70,9 +70,10 @@ func TestAGoStandsIfTheTimersOfAFleetDrift(t *testing.T) {
 
 // The same number of resolvers is too many if each takes more work, wherever that is done.
 func TestReplaysAreBoundedByTheirWork(t *testing.T) {
-	const some = "{name: box, count: 30, software: bind, restarts: [{mean_gap: 2h}]"
-	for more, tooMuch := range map[string]bool{"": false, ", clock_offset: 400d": true} {
-		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%, except: [clock-error]}", some+more+"}").Load(t)
+	for gap, tooMuch := range map[string]bool{"20d": false, "4h": true} {
+		some := "{name: box, count: 20, software: bind, state: lost, anchors: [A, B], clock_offset: 400d, " +
+			"clock_set_after: 1m, restarts: [{mean_gap: " + gap + "}]}"
+		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%, except: [clock-error]}", some).Load(t)
 		var needed []int64
 		for _, threads := range []int{1, 3} {
 			phases, _, err := newJob(t, p, pop, 1).Run(t.Context(), engine.Options{Threads: threads})
@@ -82,7 +83,7 @@ func TestReplaysAreBoundedByTheirWork(t *testing.T) {
 			needed = append(needed, phases[2].MarginNeeded)
 		}
 		if needed[0] != needed[1] || needed[0] > 0 != tooMuch {
-			t.Errorf("with %q, the margins needed are %v", more, needed)
+			t.Errorf("with restarts every %s, the margins needed are %v", gap, needed)
 		}
 	}
 }

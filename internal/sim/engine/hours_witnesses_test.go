@@ -59,7 +59,12 @@ keys: {A: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
 limits: {users_failing: 1%}`)))
 	people := must.Have(population.Parse("people.yaml", []byte(groups)))
-	if got := run(t, newJob(t, p, people, 1))[0]; got.Decision != report.Go || got.Validates != 100 {
-		t.Errorf("it is %s, and %d validate", got.Decision, got.Validates)
+	thin := run(t, newJob(t, p, people, 1))[0]
+	if thin.MarginNeeded == 0 || thin.Validates != 100 {
+		t.Fatalf("%d validate. %s", thin.Validates, thin.Reason())
+	}
+	p.Limits.UsersFailingPPB = min(thin.MarginNeeded, 100) * 10_000_000
+	if wide := run(t, newJob(t, p, people, 1))[0]; wide.Decision != report.Go {
+		t.Error(wide.Reason())
 	}
 }
