@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/population"
+)
+
+// The seeds of a run, its amendments and the trials of a search mostly replay the same large resolvers against the same
+// root. So a process remembers how their first replays went. That changes no result.
+
+// known is how those of one retiming went, for a resolver and the caches above it.
+type known struct {
+	of       []population.Resolver
+	fortunes []fortune
+}
+
+var knownReplays = memo.NewShared[xxh3.Uint128](4096, func(k known) int {
+	const resolverBytes, fortuneBytes, spanBytes = 2048, 32, 16
+	bytes := resolverBytes*len(k.of) + fortuneBytes*len(k.fortunes)
+	for _, f := range k.fortunes {
+		bytes += spanBytes * cap(f.failing)
+	}
+	return bytes
+})
+
+// firstFortunes returns those of the first replays of a retiming, or none. play gives one.
+func (rp *replayer) firstFortunes(change int, ttl int64, play func(n int64) (fortune, error)) ([]fortune, error) {
+	if rp.replays < firstHours {
+		return nil, nil
+	}
+	j, hash := rp.job, xxh3.New()
+	of := []population.Resolver{{Behaviours: rp.drawn.Behaviours}}
+	for _, index := range rp.above {
+		cache, err := j.roster.Cache(index)
+		if err != nil {
+			return nil, err
+		}
+		of = append(of, *cache)
+	}
+	fmt.Fprint(hash, rp.setting, rp.scene.Until, change, ttl, rp.Users > rp.drawn.Users, rp.above)
+	unpoint := retiming{change: func(b *population.Behaviour, _ draw.Key) {
+		fmt.Fprint(hash, *b.Profile)
+		b.Profile = nil
+	}}
+	for _, r := range of {
+		fmt.Fprint(hash, unpoint.of(r))
+	}
+	k, err := knownReplays.Get(hash.Sum128(), func() (_ known, err error) {
+		k := known{of, make([]fortune, firstHours)}
+		for n := 0; n < firstHours && err == nil; n++ {
+			k.fortunes[n], err = play(int64(n) + 1)
+		}
+		return k, err
+	})
+	if err != nil || !reflect.DeepEqual(k.of, of) { // What is printed may leave something out.
+		return nil, err
+	}
+	return k.fortunes, nil
+}
+
+// settingOf returns the hash of all that a task's replays meet at the root.
+func (j *Job) settingOf(task *Task) xxh3.Uint128 {
+	hash := xxh3.New()
+	fmt.Fprint(hash, j.plan.Hash(), j.root.FirstDate, task.lottery)
+	for _, phase := range task.shares {
+		_, _ = hash.Write(phase) // It cannot fail.
+	}
+	return hash.Sum128()
+}
