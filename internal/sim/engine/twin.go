@@ -48,7 +48,7 @@ func (s *shardRecords) uncover(account *resolver.Account, b *population.Behaviou
 		t.player.Interrupted, t.player.Allocate = s.player.Interrupted, s.player.Allocate
 	}
 	t.player.Account, t.account.Counted = &t.account, account.Counted
-	if err := t.player.Play(s.drawn.Key, j.behaviourWithout(excepted, b)); err != nil {
+	if err := t.player.PlayWhileBelieved(s.drawn.Key, j.behaviourWithout(excepted, b)); err != nil {
 		return err
 	}
 	account.Failures = overlay(failures, t.account.Failures, excepted)
