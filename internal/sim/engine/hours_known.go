@@ -29,21 +29,23 @@ var knownReplays = memo.NewShared[xxh3.Uint128](4096, func(k known) int {
 	return bytes
 })
 
-// firstFortunes returns those of the first replays of a retiming, or none. play gives one.
-func (rp *replayer) firstFortunes(change int, ttl int64, play func(n int64) (fortune, error)) ([]fortune, error) {
+// firstFortunes returns those of a resolver in the first replays of a retiming, or none. play gives one. It may go by
+// the resolver and the caches above it, the scene, and whatever else is named.
+func (rp *replayer) firstFortunes(
+	r population.Resolver, play func(n int64) (fortune, error), named ...any,
+) ([]fortune, error) {
 	if rp.replays < firstHours {
 		return nil, nil
 	}
-	j, hash := rp.job, xxh3.New()
-	of := []population.Resolver{{Behaviours: rp.drawn.Behaviours}}
-	for _, index := range rp.above {
+	j, hash, of := rp.job, xxh3.New(), []population.Resolver{r}
+	for _, index := range j.cachesAbove(&r) {
 		cache, err := j.roster.Cache(index)
 		if err != nil {
 			return nil, err
 		}
 		of = append(of, *cache)
 	}
-	fmt.Fprint(hash, rp.setting, rp.scene.Until, change, ttl, rp.Users > rp.drawn.Users, rp.above)
+	fmt.Fprintln(hash, rp.setting, rp.scene.Until, named)
 	unpoint := retiming{change: func(b *population.Behaviour, _ draw.Key) {
 		fmt.Fprint(hash, *b.Profile)
 		b.Profile = nil
