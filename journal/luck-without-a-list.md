@@ -2,35 +2,48 @@
 
 ## The problem
 
-The check of luck spared a large resolver its replays if the root looked steady and the resolver looked quiet. Both looks were lists, and whatever they forgot was a `go`. Testers found seven such inputs in an hour or two. The replays themselves were bounded by a count of resolvers, so a few dear ones took minutes.
+The check of luck spared a large resolver its replays if the root looked steady and the resolver looked quiet. Both looks were lists, and whatever they forgot was a `go`. Testers found seven such inputs. The replays themselves were bounded by a count of resolvers, so a few dear ones took minutes.
 
 ## The rule
 
 Only a replay clears a resolver.
 
-1. Everybody with more users than the margin is **screened**, and so are the witnesses of such caches. The screen plays timers of a hundredth and of three to four times their length, at each home site, and for a forwarder with its caches at either extreme. It clears a resolver if the failures, the exposure and the order of its anchors' states are the same in all plays. Loss and drops are no timers, so they forbid it.
-2. Whoever it does not clear is **replayed** 768 times or more, as before.
-3. The screen's first play counts the seconds in which something was simulated, in each phase. That prices the replays before any is held. Over 20 million, and 100 more for each resolver, the phase is `undecided`. One pass prices every doubling of the margin too, so `margin_needed` is the first that fits.
-4. A `go` must also stand with everybody's timers **drifting**. Samples of 8 and then 32 for each margin's worth of users usually clear that. Otherwise everybody is played.
+1. Everybody with more users than the margin is **replayed** 256 times for each retiming, and so are the witnesses of such caches. Of those who have the same behaviours and have fared the same, the largest stands for all.
+2. One watched play of each counts the seconds in which something was simulated, in each phase. That **prices** the replays before any is held. Over 20 million, and 100 more for each resolver, the phase is `undecided`. One pass prices every doubling of the margin too, so `margin_needed` is the first that fits.
+3. A `go` must also stand with everybody's timers **drifting**. Samples of 8 and then 32 for each margin's worth of users usually clear that. Otherwise everybody is played.
 
-## Options
+A replay takes about 12 µs, and a resolver's 768 take 10 ms. A process remembers them, since seeds, amendments and a remedy's trials mostly repeat them.
+
+## The screen, built and deleted
+
+The commit "Tidy the check of luck for the linter" has a screen in front of the replays. It played timers of a hundredth and of three to four times their length, at each home site, and for a forwarder with its caches at either extreme. It cleared a resolver if failures, exposure and the order of its anchors' states were the same in all those plays. That took 0.13 ms, and passed every known case.
+
+It was to stay only if ordinary replays harmed none of 100,000 that it cleared. They harmed 6 of the first 11,500:
+
+| Missed | Share of ordinary hours |
+|---|--:|
+| A helper's timer, which must be slow while the fetch is hurried (two inputs) | 12% and 25% |
+| A failure in a chain of three, at neither extreme | 2% |
+| A gap in a failure, which the records had and no extreme did | 18% |
+| A phase that ends seconds after a fault begins (two inputs) | Under 1% |
+
+Each had an easy mend, and that is how the lists grew. So the screen went.
+
+## Other options
 
 | Option | Result |
 |---|---|
-| Replay everybody at stake in full | 10 ms for each resolver, against 0.13 ms for the screen. A healthy record of ten large resolvers would take twenty times as long, and so would each trial of a remedy. |
-| The screen only over 256 at stake, as first built | The same cost for small records, and two rules |
-| A screen that compares only failures | It cannot see bad luck that takes two things: hurried timers meet a brief withdrawal but are not late, and slow ones are late but miss it. Hence the order of states. |
-| Homes left to the draw | That screen wrongly cleared 4 of 10,996, behind a site with an outage. |
-| Meter the real replays | Most borrow edges from the shared automaton, so their steps depend on who was played before. A watched or hastened play borrows nothing. |
+| Replays without the memory | The tests of `observe` took 268 processor seconds in place of 101, and those of the service 59 in place of 35. |
+| Meter the real replays | Most borrow edges from the shared automaton, so their steps depend on who was played before. A watched play borrows nothing. |
+| One round of replays with all caches retimed, before those of each cache | Not built. It would make a healthy mesh cost its size, and not the square of that. |
 
 ## Wrong guesses
 
-- I took the hurried play to cost at most a hundred ordinary ones. Where the ordinary one skips and it cannot, it costs 100,000. So a play of the screen ends after 4,096 steps, and the resolver is then not cleared from that phase on.
-- A hurried forwarder below a hurried cache never falls into a rhythm, and hit that limit although healthy. Its copy now simply ends with its cache's.
+- I took a hurried play to cost at most a hundred ordinary ones. Where the ordinary one skips and it cannot, it costs thousands.
 - The 90 seconds of the thin margin were not in the witnesses, as its finder and I thought, but in the inquiries of the further lotteries.
 
-## What to know
+## What it costs
 
-The price and the limit of 4,096 are counted in the fast path's steps. A change that lets it skip more can turn a phase at the bound from `undecided` to `go`, and so needs a new model.
-
-Only one drift is tried. A fleet that shifts by an hour and stays in step is not covered.
+- A margin that leaves over about a thousand *different* resolvers at stake is `undecided`. So is a healthy mesh of a hundred caches in 25 tiers.
+- The price is counted in the fast path's events. A change that lets it skip more can turn a phase at the bound into a `go`, and so needs a new model.
+- Only one drift is tried. A fleet that shifts by an hour and stays in step is not covered.

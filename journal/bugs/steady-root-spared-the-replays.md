@@ -8,6 +8,6 @@ Found by: testers who compared seeds on the real program (lowered-ttl-hides-knot
 
 **Fix.** The lists are gone, and [only a replay clears a resolver](../luck-without-a-list.md). A review had named three more holes. The stand-in for a plain cache lost its mends, and now keeps them. After eight inquiries a cache's own users were no longer tried, and an opaque cache had no witnesses: both now go on. The third went with the lists.
 
-**Tests.** `TestASoundRootSparesNobodyTheReplays`, `TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother` and `TestNoHourHarmsAResolverThatTheScreenClears`.
+**Tests.** `TestASoundRootSparesNobodyTheReplays` and `TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother`.
 
-**Cost.** About 0.13 ms for each distinct resolver at stake, and 0.5 ms for a forwarder. With thirteen sites it is four times that.
+**Cost.** About 10 ms for each kind of resolver at stake. Under a margin of nearly nothing, thousands of different healthy resolvers are now `undecided`.
