@@ -143,7 +143,8 @@ func (s *summons) call(c *called, records *shardRecords, b claim, roll *roll) er
 			return err
 		}
 		for n, grain := 0, b.grain(); grain <= s.Caches[cache] && isWitness(r, grain); n, grain = n+1, 2*grain {
-			roll.Work[n] += work * max(draw.MulDiv(hoursInAll, min(r.Users, grain), grain), hoursInAll/witnessesPerGrain)
+			heard := draw.MulDiv(hoursInAll, min(r.Users, grain), grain)
+			roll.Work[n] += work * max(heard, hoursInAll/witnessesPerGrain)
 		}
 		if grain == b.grain() {
 			roll.Stakes[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
@@ -219,7 +220,8 @@ func (c *called) kindBy(records *shardRecords, phase int) (kind, error) {
 		return kind{}, err
 	}
 	j := records.job
-	own := fortune{failing: keyset.Without(c.own.failing, []keyset.Span{{From: j.root.Phases[phase].To, To: keyset.Never}})}
+	later := keyset.Span{From: j.root.Phases[phase].To, To: keyset.Never}
+	own := fortune{failing: keyset.Without(c.own.failing, []keyset.Span{later})}
 	if j.frames[phase].LimitsExposure() {
 		own.stolen = c.own.stolen
 	}
