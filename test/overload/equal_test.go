@@ -74,8 +74,8 @@ func TestSitesThatArriveOrChangeEqualThePlainSchedulers(t *testing.T) {
 // compareWithPlain returns the whole play. The usual rehearsal, which trusts its census, must agree as far as it goes.
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
-	terms := must.Have(job.Terms(t.Context(), engine.Options{}))
-	from := terms.AmpleUntil
+	counted := must.Have(job.Census(t.Context(), engine.Options{}))
+	terms, from := counted.Terms, counted.Terms.AmpleUntil
 	if from > job.Timeline().Origin &&
 		must.Have(reference.IsStrainedBefore(t.Context(), job.Timeline(), job.Roster(), from)) {
 		t.Fatalf("no lottery is held before second %d, but a site is full earlier", from)
@@ -97,6 +97,9 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 		}
 		comparePeaks(t, job, want.Shares, want.Loads[phase], p.Sites)
 		checkWhenNeeded(t, job, p.Sites)
+		if plain.Decision == report.Go && counted.Denials != nil { // The plain scheduler sends no denials.
+			plain.Limit.Margin -= counted.Denials[phase].UsersAgainst(plain.Limit)
+		}
 		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided &&
 			(p.Stressed != nil || p.Denials != nil && isCrowded(t, job, phase, p.Denials))
 		if p.Limit != nil && p.Limit.Margin != plain.Limit.Margin || p.Decision != plain.Decision && !unconfirmed {

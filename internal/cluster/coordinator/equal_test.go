@@ -36,7 +36,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 		for _, c := range clusters {
 			c.submit(name, p, pop, seed)
 		}
-		terms := must(job.Terms(t.Context(), engine.Options{}))(t)
+		terms := must(job.Census(t.Context(), engine.Options{}))(t).Terms
 		want := must(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms))(t)
 		for i, c := range clusters {
 			c.deadline.Reset(patience)

@@ -66,11 +66,7 @@ func (r *Rehearsal) countLeftOpen(ctx context.Context, c *census.Census, strain 
 	return cmp.Or(err, mostErr)
 }
 
-// Terms returns those of its census.
-func (j *Job) Terms(ctx context.Context, options Options) (load.Terms, error) {
-	c, err := j.rehearsal(options).survey(ctx)
-	if err != nil {
-		return load.Terms{}, err
-	}
-	return c.Terms, nil
+// Census returns the one that its rehearsal takes.
+func (j *Job) Census(ctx context.Context, options Options) (*census.Census, error) {
+	return j.rehearsal(options).survey(ctx)
 }

@@ -144,7 +144,7 @@ groups:
 func compareWithPlain(t *testing.T, job *engine.Job) {
 	t.Helper()
 	job = must.Have(job.WithBudget(engine.PlayAll))
-	terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+	terms := must.Have(job.Census(t.Context(), engine.Options{})).Terms
 	want, err := reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms)
 	if err != nil {
 		t.Fatal(err)

@@ -35,7 +35,7 @@ steps: [{id: herd, at: 1h}, {id: after, at: 150m}]`, c.capacity)))
 - {name: others, count: %d, software: powerdns}
 - {name: herd, count: 3001, software: powerdns, born: 2h}`, c.others)))
 			job := must.Have(newJob(t, p, people, 1).WithBudget(engine.PlayAll))
-			terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+			terms := must.Have(job.Census(t.Context(), engine.Options{})).Terms
 			plain := must.Have(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms))
 			for i, phase := range run(t, job) {
 				got, want := phase.Sites[0].UDP, plain.Loads[i][0].UDP.Peak

@@ -43,7 +43,7 @@ func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 			if later, _ := workers.rehearse(first); !cmp.Equal(phases[first:], later) {
 				t.Errorf("from phase %d (-whole +later):\n%s", first, cmp.Diff(phases[first:], later))
 			}
-			terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+			terms := must.Have(job.Census(t.Context(), engine.Options{})).Terms
 			workers.compareRecords(must.Have(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms)),
 				phases, shares)
 		})
