@@ -32,13 +32,11 @@ func (im *inventoryImport) datedBy(given Cells) (*inventoryImport, error) {
 	switch at, err := input.ParseTime(text); {
 	case err != nil:
 		return nil, fault.BadInputf("observed_at: %w", err)
-	case at.Absolute:
-		dated.Observed = time.Unix(at.Seconds, 0).UTC()
-	case im.Plan == nil:
+	case !at.Absolute && im.Plan == nil:
 		return nil, fault.BadInputf("observed_at: %s counts from a plan's start", input.Quote(text)).
 			WithFix("write a date, or give --plan")
 	default:
-		dated.Observed = im.Plan.Time(at.Seconds)
+		dated.Observed = im.timeOf(at)
 	}
 	return &dated, nil
 }
@@ -123,31 +121,12 @@ func (im *inventoryImport) copied() time.Time {
 	return cmp.Or(im.Observed, im.Now)
 }
 
-// stuck returns the sign that a resolver had stopped following the root's keys when its files were copied, or "".
-func (im *inventoryImport) stuck(state *host.State, copied time.Time, held []string) string {
-	saved := im.savedAt(state)
-	recently := latest(copied, saved).Add(-longestSilence)
-	overdue := func(key host.HeldKey) bool {
-		return key.Pending && key.Since.Add(time.Duration(rfc5011.HoldDown)*time.Second).Before(recently)
+// timeOf needs a plan unless the time is a date.
+func (im *inventoryImport) timeOf(at input.Time) time.Time {
+	if at.Absolute {
+		return time.Unix(at.Seconds, 0).UTC()
 	}
-	switch {
-	case !saved.IsZero() && saved.Before(recently):
-		return "its state has not been written for over 15 days (if the copy is that old, use --observed)"
-	case !state.LastSuccess.IsZero() && state.LastSuccess.Before(recently):
-		return "none of its probes has succeeded for over 15 days"
-	case slices.ContainsFunc(state.Keys, overdue):
-		return "a key is still pending over 15 days after its hold-down ended"
-	case im.Plan == nil || len(held) == 0:
-		return ""
-	}
-	earlier := im.publishedAt(recently)
-	for _, name := range im.publishedAt(recently.Add(longestSilence)) {
-		if slices.Contains(earlier, name) && !slices.Contains(held, name) &&
-			!slices.Contains(im.Plan.Initial.Established(), name) {
-			return "it has not noticed " + name + " after more than 15 days"
-		}
-	}
-	return ""
+	return im.Plan.Time(at.Seconds)
 }
 
 func (im *inventoryImport) stateAt(date time.Time) plan.State {

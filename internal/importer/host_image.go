@@ -106,7 +106,7 @@ func (im *inventoryImport) describeBuiltIn(row *hostRow, r *host.Resolver, own [
 }
 
 // guessImage returns what lost state would go back to, for a resolver that is seen to trust some keys on a date.
-func (im *inventoryImport) guessImage(r *host.Resolver, trusted []string, date time.Time) []string {
+func (im *inventoryImport) guessImage(r *host.Resolver, trusted, pending []string, date time.Time) []string {
 	if im.Plan == nil || len(without(trusted, im.Plan.KeyNames())) == len(trusted) {
 		return trusted
 	}
@@ -115,7 +115,7 @@ func (im *inventoryImport) guessImage(r *host.Resolver, trusted []string, date t
 		image, _ = im.builtInKeys(r)
 	}
 	// It has dropped a key that is revoked by now, but its image has not.
-	return orOther(without(image, without(im.stateAt(date).Published, trusted)))
+	return orOther(without(image, without(slices.Concat(im.stateAt(date).Published, pending), trusted)))
 }
 
 // noteFetched marks a row with a new key in a file that a helper wrote. That key may go with the state, which anybody

@@ -102,62 +102,25 @@ func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
 // within reports whether all the names are among the others.
 func within(names, others []string) bool { return len(without(names, others)) == 0 }
 
-// describeState is for a resolver whose own record of its keys is at hand. It says why that is no
-// proof that it tracks them, if it is not.
-func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
-	var trusted []string
-	pending := map[string]time.Time{}
-	for _, key := range r.State.Keys {
-		if name := im.name(row, key.Key); key.Pending {
-			pending[name] = key.Since
-		} else {
-			trusted = append(trusted, name)
-		}
+// learnedList writes a cell, in its short form if that can hold the names.
+func learnedList(trusted []string, pending map[string]time.Time) string {
+	words := slices.Clone(trusted)
+	for _, name := range slices.Sorted(maps.Keys(pending)) {
+		words = append(words, name+"@"+input.FormatDate(pending[name]))
 	}
-	trusted = sortedSet(trusted)
-	maps.DeleteFunc(pending, func(name string, _ time.Time) bool { return slices.Contains(trusted, name) })
-	saved := im.savedAt(r.State)
-	held := slices.AppendSeq(slices.Clone(trusted), maps.Keys(pending))
-	reason = im.stuck(r.State, im.copied(), held)
-	row.late = im.Observed.IsZero() && im.stuck(r.State, im.Now, held) != ""
-
-	image := im.guessImage(r, trusted, latest(saved, im.Observed))
-	switch {
-	case reason != "":
-		im.disprove(row)
-		candidates = eitherWay
-		if !strings.EqualFold(row.given["updates"], host.Automatic) {
-			if !within(trusted, image) && row.given["anchors"] == "" {
-				candidates = []string{"{updates: automatic, anchors: " + jsonText(image) + "}", "{updates: manual}"}
-			}
-			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
-		}
-		reason += ", so it may be stuck"
-	case (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r):
-		image = im.ownAnchors(row, r)
-	default:
-		row.guessedImage = true
+	if short := nameList(words); short[0] != '[' && strings.Count(short, "@") == len(pending) {
+		return short
 	}
-	if len(trusted) == 0 && len(image) > 0 { // Without an accepted key, the row would trust its image.
-		trusted = []string{population.OtherKey}
-	}
-	row.cells["anchors"], row.cells["learned"] = nameList(image), learnedList(trusted, pending)
-	im.date(row, latest(saved, im.Observed, lastChange(r.State)))
-	return reason, candidates
+	return learnedRecords(trusted, pending)
 }
 
-func learnedList(trusted []string, pending map[string]time.Time) string {
-	words, items := slices.Clone(trusted), []map[string]string{}
+func learnedRecords(trusted []string, pending map[string]time.Time) string {
+	items := []map[string]string{}
 	for _, name := range trusted {
 		items = append(items, map[string]string{"key": name})
 	}
 	for _, name := range slices.Sorted(maps.Keys(pending)) {
-		since := input.FormatDate(pending[name])
-		words = append(words, name+"@"+since)
-		items = append(items, map[string]string{"key": name, "pending_since": since})
-	}
-	if short := nameList(words); short[0] != '[' && strings.Count(short, "@") == len(pending) {
-		return short
+		items = append(items, map[string]string{"key": name, "pending_since": input.FormatDate(pending[name])})
 	}
 	return jsonText(items)
 }

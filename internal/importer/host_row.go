@@ -126,7 +126,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	if r.Updates != "" && r.Updates != host.Automatic || r.Untracked != "" {
 		im.disprove(row)
 	}
-	doubts := r.Doubts
+	doubts := slices.Clip(r.Doubts)
 	if r.NeedsEveryAlgorithm && r.Validation != host.Off && im.changesAlgorithm() {
 		doubts = append(doubts,
 			"it wants a signature for every algorithm among its anchors, which a row cannot describe")
@@ -144,7 +144,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	var candidates []string
 	switch {
 	case r.State != nil:
-		reason, candidates = im.describeState(row, r)
+		reason, candidates = im.describeState(row, r, &doubts)
 	case r.BuiltIn || len(r.Anchors) > 0:
 		reason, candidates = im.describeAnchors(row, r)
 	}

@@ -2,7 +2,6 @@ package population
 
 import (
 	"context"
-	"net/netip"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -180,7 +179,7 @@ func (r *Roster) SpeaksForAll(id string, from int64) (bool, error) {
 	}
 	reader := newCellReader(f.Shard)
 	reader.seek(i)
-	prefix, _ := netip.ParsePrefix(id)
+	prefix := PrefixIn(id)
 	lacksState := facts.AssumedIn(&reader.cells)&facts.AssumedLearned != 0
 	if !prefix.IsValid() && !lacksState {
 		return true, nil

@@ -175,6 +175,8 @@ type State struct {
 	Keys []HeldKey
 	// Each time is zero if the file does not give it.
 	LastProbe, LastSuccess, NextProbe time.Time
+	// Failing is set if the last probe brought no set that it could verify.
+	Failing bool
 }
 
 // plausible reports whether every timer is about within the 32 bits that the programs keep it in.
@@ -194,6 +196,11 @@ type HeldKey struct {
 	// Since is when it was first seen if it is Pending, and otherwise when it became trusted, or zero.
 	Since   time.Time
 	Pending bool
+	// SeenOnce is set for a pending key that the program will not trust unless it sees it again.
+	SeenOnce bool
+	// Unconfirmed is set if the file calls a key trusted as soon as its timer has run out, although the program takes
+	// it only from a set that it verifies after that, or at its next start.
+	Unconfirmed bool
 }
 
 // A stateFormat is the way in which one program writes its State. A file has one for each view with a key for the root.
@@ -252,10 +259,10 @@ func (s *State) takeWorst(other *State) {
 	}
 }
 
-// hold adds the key in one record of a state file.
-func (r *resolverDraft) hold(state *State, record, file string, line int, since time.Time, pending bool) {
-	for _, key := range r.scan(record, file, line) {
-		state.Keys = append(state.Keys, HeldKey{key, since, pending})
+// hold adds the key in one record of a state file, with what else the file says of it.
+func (r *resolverDraft) hold(state *State, record, file string, line int, held HeldKey) {
+	for _, held.Key = range r.scan(record, file, line) {
+		state.Keys = append(state.Keys, held)
 	}
 }
 

@@ -1,9 +1,14 @@
 package host
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"errors"
+	"io"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -150,14 +155,51 @@ func readBINDState(r *resolverDraft, file source) []*State {
 		comments := strings.Join(record.comments, " ")
 		pending := strings.Contains(comments, "trust pending") ||
 			!strings.Contains(comments, "trusted since") && !trustedFrom.Before(refresh)
-		if pending {
-			trustedFrom = trustedFrom.Add(-holdDown)
-		}
 		if removed.Unix() == 0 {
-			r.hold(state, ". DNSKEY "+strings.Join(words[3:], " "), file.name, record.line, trustedFrom, pending)
+			r.hold(state, ". DNSKEY "+strings.Join(words[3:], " "), file.name, record.line,
+				heldByBIND(dnskey.Key{}, trustedFrom, pending))
 		}
 	}
+	r.checkBINDJournal(file)
 	return states
+}
+
+func heldByBIND(key dnskey.Key, trustedFrom time.Time, pending bool) HeldKey {
+	if pending {
+		return HeldKey{Key: key, Since: trustedFrom.Add(-holdDown), Pending: true}
+	}
+	return HeldKey{Key: key, Since: trustedFrom, Unconfirmed: true}
+}
+
+// checkBINDJournal doubts a state whose journal came too, and ends with a later serial.
+func (r *resolverDraft) checkBINDJournal(state source) {
+	name := state.name + ".jnl"
+	if !r.folder.has(name) {
+		return
+	}
+	var header struct {
+		Mark             [16]byte
+		_, _, LastSerial uint32
+	}
+	file, err := r.folder.openFile(name, math.MaxInt64)
+	if err == nil {
+		defer file.Close()
+		err = binary.Read(file, binary.BigEndian, &header)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // It holds no change.
+		return
+	}
+	if err == nil && bytes.HasPrefix(header.Mark[:], []byte(bindJournalMark)) {
+		for _, record := range zoneRecords(state.text) {
+			if at := slices.Index(record.words, "SOA"); at >= 0 && at+3 < len(record.words) {
+				serial, err := strconv.ParseUint(record.words[at+3], 10, 32)
+				if err == nil && int32(uint32(serial)-header.LastSerial) >= 0 {
+					return
+				}
+			}
+		}
+	}
+	note(&r.anchorDoubts, "%s may be newer than the state (run `rndc managed-keys sync`, and copy both again)", name)
 }
 
 var bindStatus = stateFormat{
@@ -210,10 +252,8 @@ func readBINDStatus(r *resolverDraft, file source) (states []*State) {
 			state.NextProbe = date
 		case label == "no trust", label == "trust revoked", label == "flags" && strings.Contains(value, "REVOKE"):
 			keyLine = 0
-		case label == "trusted since" && dateErr == nil:
-			state.Keys, keyLine = append(state.Keys, HeldKey{key, date, false}), 0
-		case label == "trust pending" && dateErr == nil:
-			state.Keys, keyLine = append(state.Keys, HeldKey{key, date.Add(-holdDown), true}), 0
+		case (label == "trusted since" || label == "trust pending") && dateErr == nil:
+			state.Keys, keyLine = append(state.Keys, heldByBIND(key, date, label == "trust pending")), 0
 		}
 	}
 	if keyLine != 0 {

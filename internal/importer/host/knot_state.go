@@ -3,7 +3,6 @@ package host
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -35,9 +34,9 @@ func readKnotState(r *resolverDraft, file source) []*State {
 			r.check(fault.BadInputf("the pending key has no timer").WithFix("copy the file again, with whole lines"),
 				file.name, i+1)
 		case standing == "AddPend":
-			r.hold(state, record, file.name, i+1, due.Add(-holdDown), true)
+			r.hold(state, record, file.name, i+1, HeldKey{Since: due.Add(-holdDown), Pending: true})
 		case record != "" && !commented && (standing == "" || standing == "Valid" || standing == "Missing"):
-			r.hold(state, record, file.name, i+1, time.Time{}, false)
+			r.hold(state, record, file.name, i+1, HeldKey{})
 		}
 	}
 	return []*State{state}

@@ -42,8 +42,10 @@ var unboundState = stateFormat{
 
 func readUnboundState(r *resolverDraft, file source) []*State {
 	const addPending, valid, missing = 1, 2, 3
+	const sightingsNeeded = 2
 	state := &State{
 		LastProbe: timeAfter(file.text, ";;last_queried:"), LastSuccess: timeAfter(file.text, ";;last_success:"),
+		Failing: numberAfter(file.text, ";;query_failed:") > 0,
 	}
 	_, id, _ := strings.Cut(file.text, ";;id:")
 	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
@@ -63,9 +65,15 @@ func readUnboundState(r *resolverDraft, file source) []*State {
 			r.check(fault.BadInputf("the key's state or timer is missing").
 				WithFix("copy the file again, with whole lines"), file.name, i+1)
 		case code < 0 && probed:
-			r.hold(added, line, file.name, i+1, since, false)
-		case code < 0, code == addPending, code == valid, code == missing:
-			r.hold(state, line, file.name, i+1, since, code == addPending)
+			r.hold(added, line, file.name, i+1, HeldKey{})
+		case code == addPending:
+			count := numberAfter(line, ";;count=")
+			r.hold(state, line, file.name, i+1,
+				HeldKey{Since: since, Pending: true, SeenOnce: count >= 0 && count < sightingsNeeded})
+		case code == valid:
+			r.hold(state, line, file.name, i+1, HeldKey{Since: since})
+		case code < 0, code == missing: // The last change of a missing key was its withdrawal.
+			r.hold(state, line, file.name, i+1, HeldKey{})
 		}
 	}
 	for _, key := range added.Keys {

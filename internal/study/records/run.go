@@ -287,6 +287,9 @@ func (r *Run) Group(name string) (int, error) {
 	groups := r.Job.Roster().Groups()
 	number := slices.Index(groups, name)
 	if number < 0 {
+		number = slices.IndexFunc(groups, func(group string) bool { return population.SameLabel(group, name) })
+	}
+	if number < 0 {
 		return 0, input.Unknown("group", name, groups)
 	}
 	return number, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -131,15 +132,16 @@ type Sender struct {
 
 // Senders returns one for each of some distinct names that the run knows. The addresses of a prefix share theirs.
 func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, error) {
-	senders, byIndex := map[string]*Sender{}, map[int]*Sender{}
+	rowsOf, byIndex := map[string][]*Sender{}, map[int]*Sender{}
 	err := r.Job.Roster().Sources(ctx, names, nil).Each(ctx, func(source int, listing *population.Shard, i int) {
 		index := listing.First + i
 		if byIndex[index] == nil {
 			byIndex[index] = &Sender{Resolver: r.Describe(listing, i), Index: index}
 		}
-		senders[names[source]] = byIndex[index]
+		rowsOf[names[source]] = append(rowsOf[names[source]], byIndex[index])
 	})
-	if err != nil || len(senders) == 0 {
+	senders := make(map[string]*Sender, len(rowsOf))
+	if err != nil || len(rowsOf) == 0 {
 		return senders, err
 	}
 	var caches map[int]Served
@@ -150,7 +152,38 @@ func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, 
 		s.Served = caches[index]
 		s.Served.Users = max(s.Served.Users, r.UsersOf(s.ID, s.Users))
 	}
+	joined := map[int]*Sender{}
+	for name, rows := range rowsOf {
+		slices.SortFunc(rows, func(a, b *Sender) int { return a.Index - b.Index })
+		if joined[rows[0].Index] == nil {
+			joined[rows[0].Index] = together(rows)
+		}
+		senders[name] = joined[rows[0].Index]
+	}
 	return senders, err
+}
+
+// together returns the first of the resolvers at one address, with the users of them all.
+func together(rows []*Sender) *Sender {
+	if len(rows) == 1 {
+		return rows[0]
+	}
+	all := Sender{Resolver: rows[0].Resolver, Index: rows[0].Index}
+	var count Headcount
+	for _, row := range rows {
+		servesIt := func(other *Sender) bool { // A host's further program, as the importer names it.
+			return strings.HasPrefix(other.ID, row.ID+"/") && other.Served.Users-other.Users >= row.Served.Users
+		}
+		if !slices.ContainsFunc(rows, servesIt) {
+			all.Served.Users += count.Add(row.Served)
+			for _, c := range row.Served.clienteles {
+				if !slices.Contains(all.Served.clienteles, c) {
+					all.Served.clienteles = append(all.Served.clienteles, c)
+				}
+			}
+		}
+	}
+	return &all
 }
 
 // UsersOf returns those with which a resolver counts, given its own.

@@ -160,7 +160,9 @@ func sendersOf(
 	senders, err := run.Senders(ctx, names)
 	had := map[string]*records.Sender{}
 	for id, users := range run.MostUsers {
-		had[population.PlainID(id)] = &records.Sender{Served: records.Served{Users: users}}
+		source := population.PlainID(id)
+		had[source] = cmp.Or(had[source], new(records.Sender))
+		had[source].Served.Users += users
 	}
 	for _, name := range names {
 		senders[name] = cmp.Or(senders[name], had[name], had[population.PrefixOf(netip.MustParseAddr(name)).String()])

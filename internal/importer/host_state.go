@@ -1,0 +1,275 @@
+package importer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/rfc5011"
+)
+
+const holdDown = time.Duration(rfc5011.HoldDown) * time.Second
+
+// A stateReading is a resolver's own record of its keys, by their names and in true time.
+type stateReading struct {
+	*inventoryImport
+	host.State
+	trusted, pending map[string]host.HeldKey
+}
+
+// describeState is for a resolver whose own record of its keys is at hand. It says why that is no
+// proof that it tracks them, if it is not. It may add to the doubts that leave every verdict open.
+func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts *[]string) (string, []string) {
+	s := im.readState(row, r.State, doubts)
+	saved := im.savedAt(&s.State)
+	reason := s.stuck(im.copied())
+	row.late = im.Observed.IsZero() && s.stuck(im.Now) != ""
+	if s.failsForNoReason() {
+		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")
+	}
+	im.date(row, latest(saved, im.Observed, lastChange(&s.State)))
+
+	asWritten := s.learned(learnedRecords)
+	untaken := s.holdBackUnconfirmed(row)
+	trusted := slices.Sorted(maps.Keys(s.trusted))
+	image := im.guessImage(r, trusted, slices.Collect(maps.Keys(s.pending)), latest(saved, im.Observed))
+	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
+	if isListed {
+		image = im.ownAnchors(row, r)
+	}
+	row.guessedImage = !isListed && reason == ""
+	var candidates []string
+	if reason != "" {
+		im.disprove(row)
+		reason, candidates = reason+", so it may be stuck", eitherWay
+	}
+	if reason != "" && !strings.EqualFold(row.given["updates"], host.Automatic) {
+		// One that is stuck has no use for its state, and keeps what it trusts today. Any other has its image.
+		if said := im.setForAll(row, "anchors"); !isListed && said != "" && !strings.Contains(said, "{") {
+			image = sortedSet(splitNames(said))
+		}
+		if !slices.Equal(trusted, image) && im.listed(row.id)["anchors"] == "" {
+			candidates = []string{"{updates: automatic, anchors: " + jsonText(image) + "}", "{updates: manual}"}
+		}
+		image = trusted
+	}
+	if len(trusted) == 0 && len(image) > 0 { // Without an accepted key, the row would trust its image.
+		s.trusted[population.OtherKey] = host.HeldKey{}
+	}
+	row.cells["anchors"], row.cells["learned"] = nameList(image), s.learned(learnedList)
+	// The row has the worse of two readings, since a later copy drops its candidates.
+	orElse := func(fields, why string) {
+		im.disprove(row)
+		if candidates == nil {
+			candidates = eitherWay[:1]
+		}
+		candidates, reason = append(slices.Clone(candidates), "{updates: automatic, "+fields+"}"), cmp.Or(reason, why)
+	}
+	looks, isSure := s.looksBeforeLateKeys(row)
+	row.cells["seen_before"] = recordList(looks)
+	switch {
+	case untaken != "":
+		orElse("learned: "+asWritten,
+			"the hold-down of "+untaken+" ended when no other key signed, so it may trust that only after a start")
+	case !isSure:
+		orElse("seen_before: []", "it got a key only after that signed alone, unless its state was made anew then")
+	}
+	return reason, candidates
+}
+
+func (im *inventoryImport) readState(row *hostRow, state *host.State, doubts *[]string) *stateReading {
+	s := &stateReading{im, *state, map[string]host.HeldKey{}, map[string]host.HeldKey{}}
+	s.Keys = slices.Clone(s.Keys)
+	inTrueTime, isKnown := im.clockOf(row.given)
+	for _, timer := range []*time.Time{&s.LastProbe, &s.LastSuccess, &s.NextProbe} {
+		*timer = inTrueTime(*timer)
+	}
+	for i := range s.Keys {
+		key := &s.Keys[i]
+		key.Since = inTrueTime(key.Since)
+		if name := im.name(row, key.Key); key.Pending {
+			s.pending[name] = *key
+		} else {
+			s.trusted[name] = *key
+		}
+	}
+	maps.DeleteFunc(s.pending, func(name string, _ host.HeldKey) bool { return s.trusts(name) })
+	if !isKnown && len(s.pending) > 0 {
+		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
+	}
+	return s
+}
+
+// clockOf returns what corrects a time that a resolver wrote, by what the user says of its clock.
+func (im *inventoryImport) clockOf(given Cells) (inTrueTime func(time.Time) time.Time, isKnown bool) {
+	const million = 1_000_000
+	offset, badOffset := input.ParseDuration(cmp.Or(given["clock_offset"], "0s"))
+	drift, badDrift := input.ParseDecimal(cmp.Or(given["clock_drift_ppm"], "0"), 1000)
+	if after, err := input.ParseDuration(given["clock_set_after"]); err == nil && after > 0 {
+		offset, badOffset = 0, nil // It is wrong only just after a start.
+	}
+	return func(shown time.Time) time.Time {
+		if shown.Unix() <= 0 {
+			return shown
+		}
+		seconds := shown.Unix() - offset
+		if im.Plan != nil {
+			seconds -= (seconds - im.Plan.Start.Unix()) * drift / (1000*million + drift)
+		}
+		return time.Unix(seconds, 0)
+	}, badOffset == nil && badDrift == nil
+}
+
+func (s *stateReading) trusts(name string) bool {
+	_, found := s.trusted[name]
+	return found
+}
+
+func (s *stateReading) learned(write func([]string, map[string]time.Time) string) string {
+	since := map[string]time.Time{}
+	for name, key := range s.pending {
+		since[name] = key.Since
+	}
+	return write(slices.Sorted(maps.Keys(s.trusted)), since)
+}
+
+// ttlBefore returns the longest TTL that a set which was still cached at a date may have had.
+func (im *inventoryImport) ttlBefore(date time.Time) time.Duration {
+	ttl := usualTTL
+	if im.Plan != nil {
+		ttl = max(im.stateAt(date).TTL, im.stateAt(date.Add(-longestSilence)).TTL)
+	}
+	return time.Duration(ttl) * time.Second
+}
+
+// patience returns how long after one probe the next is overdue: it has then let one pass. Without a date for the
+// copy, or a plan for the TTL, that is the longest wait of any resolver.
+func (s *stateReading) patience(copied time.Time) time.Duration {
+	if s.Observed.IsZero() || s.Plan == nil {
+		return longestSilence
+	}
+	interval := rfc5011.QueryInterval(int64(s.ttlBefore(copied).Seconds()), keyset.Never)
+	return min(2*time.Duration(interval)*time.Second, longestSilence)
+}
+
+// stuck returns the sign that a resolver had stopped following the root's keys when its files were copied, or "".
+func (s *stateReading) stuck(copied time.Time) string {
+	saved, patience := s.savedAt(&s.State), s.patience(copied)
+	copied = latest(copied, saved)
+	recently, over := copied.Add(-patience), "over "+input.FormatDuration(int64(patience.Seconds()))
+	succeededSince := recently
+	if !s.verifiesFrom(recently, copied) { // The simulation knows why its probes fail.
+		succeededSince = copied.Add(-longestSilence)
+	}
+	switch {
+	case !saved.IsZero() && saved.Before(recently):
+		return "its state has not been written for " + over + " (if the copy is that old, use --observed)"
+	case !s.LastSuccess.IsZero() && s.LastSuccess.Before(succeededSince):
+		return "none of its probes has succeeded for " + over
+	}
+	for _, key := range s.Keys {
+		switch {
+		case key.Pending && key.Since.Add(holdDown).Before(recently):
+			return "a key is still pending " + over + " after its hold-down ended"
+		case key.SeenOnce && key.Since.Before(recently), key.SeenOnce && s.Failing:
+			return "it has seen a pending key only once, and Unbound needs to see it twice"
+		}
+	}
+	if s.Plan == nil || len(s.Keys) == 0 {
+		return ""
+	}
+	// Its forwarder may have had the set without the key for one more TTL.
+	earlier := s.publishedAt(latest(recently.Add(-s.ttlBefore(copied)), copied.Add(-longestSilence)))
+	for _, name := range s.publishedAt(copied) {
+		if _, isPending := s.pending[name]; slices.Contains(earlier, name) && !isPending && !s.trusts(name) &&
+			!slices.Contains(s.Plan.Initial.Established(), name) {
+			return "it has not noticed " + name + " after " + over
+		}
+	}
+	return ""
+}
+
+// verifiesFrom reports whether a key that it trusts signed at two dates. Without a plan, it is taken to.
+func (s *stateReading) verifiesFrom(from, to time.Time) bool {
+	return s.Plan == nil || slices.ContainsFunc(s.stateAt(from).Signers, s.trusts) &&
+		slices.ContainsFunc(s.stateAt(to).Signers, s.trusts)
+}
+
+// failsForNoReason reports whether it has outlived its copy of the key set, for a reason that no row describes.
+func (s *stateReading) failsForNoReason() bool {
+	expired := s.LastSuccess.Add(s.ttlBefore(s.LastProbe))
+	return s.Failing && s.LastProbe.After(expired) && s.verifiesFrom(s.LastProbe, s.LastProbe)
+}
+
+// vouchersOf returns the keys that a resolver trusted while another was in its hold-down. There are none if that key
+// came with the state, or if the file does not date it.
+func (s *stateReading) vouchersOf(row *hostRow, name string) (older []string) {
+	since := s.trusted[name].Since
+	if s.Plan == nil || since.Unix() <= 0 || !slices.Contains(s.publishedAt(since.Add(-holdDown)), name) {
+		return nil
+	}
+	if born, err := input.ParseTime(row.given["born"]); err == nil && s.timeOf(born).After(since.Add(-holdDown)) {
+		return nil
+	}
+	for other, key := range s.trusted {
+		switch {
+		case other == name:
+		case key.Since.Sub(since).Abs() < time.Hour:
+			return nil
+		case key.Since.Before(since):
+			older = append(older, other)
+		}
+	}
+	if len(older) == 0 { // They may have been revoked since, and even be forgotten.
+		today := s.stateAt(latest(s.savedAt(&s.State), s.Observed, since))
+		older = without(s.stateAt(since.Add(-holdDown)).Signers, append([]string{name}, today.Published...))
+	}
+	return sortedSet(older)
+}
+
+// signsWithout reports whether none of some keys signs.
+func signsWithout(state plan.State, keys []string) bool {
+	return len(without(keys, state.Signers)) == len(keys)
+}
+
+// holdBackUnconfirmed takes a key for pending if BIND may have verified no set since its hold-down, and returns it.
+func (s *stateReading) holdBackUnconfirmed(row *hostRow) string {
+	for _, name := range slices.Sorted(maps.Keys(s.trusted)) {
+		key := s.trusted[name]
+		retried := key.Since.Add(s.ttlBefore(key.Since) / 10) // RFC 5011 section 2.3
+		older := s.vouchersOf(row, name)
+		if key.Unconfirmed && older != nil && signsWithout(s.stateAt(retried), older) {
+			key.Since = key.Since.Add(-holdDown)
+			s.pending[name] = key
+			delete(s.trusted, name)
+			return name
+		}
+	}
+	return ""
+}
+
+// looksBeforeLateKeys returns what the resolver held just before it trusted each key that it needed sooner.
+// That is sure only if it still has the older keys.
+func (s *stateReading) looksBeforeLateKeys(row *hostRow) (looks []string, isSure bool) {
+	isSure = true
+	for _, name := range slices.Sorted(maps.Keys(s.trusted)) {
+		older, since := s.vouchersOf(row, name), s.trusted[name].Since
+		neededSooner := func(step plan.Step) bool {
+			at := s.Plan.Time(step.At)
+			return at.Before(since) && signsWithout(s.stateAt(at), older)
+		}
+		if older != nil && (signsWithout(s.stateAt(since), older) || slices.ContainsFunc(s.Plan.Steps, neededSooner)) {
+			learned := learnedRecords(older, map[string]time.Time{name: since.Add(-holdDown)})
+			looks = append(looks, "{at: "+input.FormatDate(since.Add(-time.Second))+", learned: "+learned+"}")
+			isSure = isSure && s.trusts(older[0])
+		}
+	}
+	return looks, isSure
+}

@@ -1,0 +1,126 @@
+package importer_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+)
+
+// onDay counts from the start of rolloverPlan, whose switch is on day 60.
+func onDay(day float64) time.Time {
+	return time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC).Add(time.Duration(day * float64(24*time.Hour)))
+}
+
+// unboundCopy has the old key, and the new one in a state with a count and the day of its last change.
+func unboundCopy(queried, succeeded float64, state, count int, changed float64) string {
+	return fmt.Sprintf(`-- a/unbound.conf --
+server:
+ auto-trust-anchor-file: root.key
+-- a/root.key --
+;;id: . 1
+;;last_queried: %d
+;;last_success: %d
+;;query_failed: %.0f
+. IN DNSKEY $OLD ;;state=2 ;;count=0 ;;lastchange=1600000000
+. IN DNSKEY $NEW ;;state=%d ;;count=%d ;;lastchange=%d
+`, onDay(queried).Unix(), onDay(succeeded).Unix(), 5*(queried-succeeded), state, count, onDay(changed).Unix())
+}
+
+// bindCopy has the old key, and the new one with the end of its hold-down.
+func bindCopy(refresh, ends float64) string {
+	const layout = "20060102150405"
+	return fmt.Sprintf(`-- a/named.conf --
+options { dnssec-validation yes; };
+trust-anchors { . initial-key $OLD; };
+-- a/managed-keys.bind --
+@ IN SOA . . 6 0 0 0 0
+ KEYDATA %[1]s 20200101000000 19700101000000 $OLD
+ KEYDATA %[1]s %s 19700101000000 $NEW
+`, onDay(refresh).Format(layout), onDay(ends).Format(layout))
+}
+
+func bindJournal(lastSerial uint32) string {
+	header := binary.BigEndian.AppendUint32([]byte(";BIND LOG V9.2\n\x00\x00\x00\x00\x01\x00\x00\x02\x00"), lastSerial)
+	return "-- a/managed-keys.bind.jnl --\n" + string(header) + strings.Repeat("\x00", 36)
+}
+
+func TestAllThatAStateSaysCounts(t *testing.T) {
+	const pending, valid = 1, 2
+	for name, c := range map[string]struct {
+		files  string
+		copied float64
+		set    string
+		// want is for the switch's phase: it validates, fails or is unknown.
+		want string
+	}{
+		"trusted in time":       {unboundCopy(80, 80, valid, 0, 10), 80, "", "validates"},
+		"trusted late":          {unboundCopy(80, 80, valid, 0, 75), 80, "", "fails"},
+		"seen once, just now":   {unboundCopy(20, 20, pending, 1, 20), 20, "", "validates"},
+		"seen once, and failed": {unboundCopy(21, 20, pending, 1, 20), 21, "", "unknown"},
+		"failed once":           {unboundCopy(20, 19.8, valid, 0, 10), 20, "", "validates"},
+		"failing for days":      {unboundCopy(20, 17, valid, 0, 10), 20, "", "unknown"},
+		"probing":               {bindCopy(21, 40), 20, "", "validates"},
+		"probe overdue":         {bindCopy(17, 40), 20, "", "unknown"},
+		"ended before":          {bindCopy(71, 58), 70, "", "validates"},
+		"drawn clock":           {bindCopy(41, 45), 40, "clock_offset={uniform: [0s, 1h]}", "unknown"},
+		"journal in step":       {bindCopy(21, 40) + bindJournal(6), 20, "", "validates"},
+		"journal ahead":         {bindCopy(21, 40) + bindJournal(7), 20, "", "unknown"},
+		"stuck, and then lost":  {bindCopy(20, 10), 40, "state=lost; anchors=old; restarts=70d", "unknown"},
+	} {
+		inventory := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: stateRow(t, c.files, c.copied, c.set)}}}
+		last := lastPhase(t, rolloverPlan(t), must.Have(population.Parse("copy.csv", inventory.CSV())))
+		if got := []string{"unknown", "validates", "fails"}[last.Validates+2*last.Fails]; got != c.want {
+			t.Errorf("%s: got %s for %s", name, got, inventory.CSV())
+		}
+	}
+}
+
+func stateRow(t *testing.T, files string, copied float64, set string) importer.Cells {
+	t.Helper()
+	return importArchive(t, files, func(o *importer.InventoryOptions) {
+		o.Observed, o.Fields = onDay(copied), map[string]string{}
+		for pair := range strings.SplitSeq(set, "; ") {
+			if field, value, given := strings.Cut(pair, "="); given {
+				o.Fields[field] = value
+			}
+		}
+	})["a"]
+}
+
+func TestBINDMayNotHaveTakenAKeyThatItCallsTrusted(t *testing.T) {
+	row := stateRow(t, bindCopy(71, 60.5), 70, "")
+	if !strings.Contains(row["learned"], "new@") || !strings.Contains(row["candidates"], `learned: [{"key":"new"}`) {
+		t.Errorf("got %v", row)
+	}
+}
+
+func TestAHoldDownIsDatedInTrueTime(t *testing.T) {
+	for set, first := range map[string]float64{
+		"clock_offset=-3d": 31, "clock_offset=1d": 27, "clock_offset=-3d; clock_set_after=1h": 28,
+		"clock_drift_ppm=-1000": 28.028,
+	} {
+		_, since, _ := strings.Cut(stateRow(t, bindCopy(41, 58), 40, set)["learned"], "@")
+		if got := must.Have(time.Parse(time.RFC3339, since)); got.Sub(onDay(first)).Abs() > time.Minute {
+			t.Errorf("%s: pending since %s", set, since)
+		}
+	}
+}
+
+func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
+	late := unboundCopy(80, 80, 2, 0, 75)
+	for _, row := range []importer.Cells{
+		stateRow(t, late, 80, "born=74d"),
+		stateRow(t, strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), 80, ""),
+		stateRow(t, strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), 80, ""),
+	} {
+		if row["seen_before"] != "" || row["updates"] != "automatic" {
+			t.Errorf("got %v", row)
+		}
+	}
+}

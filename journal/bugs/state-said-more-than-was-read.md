@@ -1,0 +1,26 @@
+# A state file said more than was read
+
+Found by: testers' round trips of real resolvers (bind-says-trusted-but-fails, timers-of-a-slow-clock, overdue-probe-passes) and cases from public reports (late-key-hides-outage, pending-key-seen-once). 180 fresh round trips found the last item.
+
+**How it showed.** Real BINDs and Unbounds gave SERVFAIL where their imported files validated.
+
+**Cause.** The importer took three things from a state: which keys, pending since when, and one date. It allowed every resolver 15 days of silence.
+
+**Fix.** `importer/host_state.go` reads every field, and the importer's notes list what each means.
+
+- A probe is overdue after two of its own intervals.
+- Unbound's `count` and `query_failed` count. So does the date of a trusted key, if the resolver needed it sooner: it becomes a look in `seen_before`.
+- BIND's "trusted since" is only the end of a timer. If no older key signed then, the key is pending, and trusted in a second candidate.
+- A journal with a later serial makes the row opaque. In the lab's copies the serials nearly always agree.
+- Times are corrected by the clock that the operator gives.
+- A stuck row took its trusted keys for its image in every candidate, if `anchors` was set. With `state: lost` it then validated where the real BIND failed for 200 hours. The candidate that follows RFC 5011 now has the real image.
+
+No format changes: looks and candidates can say all this.
+
+**What failed.** The first version took a lone key that was trusted after the switch for a late one. Two round trips then failed falsely, because the state had been made anew. That is now a candidate.
+
+**Left.** A `clock_offset` that comes in another row than the import's does not correct the file's times. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
+
+**Tests.** `internal/importer/host_state_test.go`.
+
+**Cost.** In the same 180 round trips, whose machines are often off when they are copied, `unknown` after the copy rose from 20% to 23% of verdicts. Missed failures after the copy fell from 14 to 0.
