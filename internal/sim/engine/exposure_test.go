@@ -85,6 +85,19 @@ func TestTheLimitThatIsBrokenMostIsNamed(t *testing.T) {
 	}
 }
 
+// Its only anchor is revoked, so it goes on answering without validation.
+func TestExceptingValidationOffHidesNoLostTrustPoint(t *testing.T) {
+	for fields, want := range map[string]report.Decision{
+		"software: rfc5011, learned: [A], observed_at: 9d": report.NoGo,
+		"validation: 'off'": report.Go,
+	} {
+		job := afterTheft(t, fields, "1%", "1%, except: validation-off", ", sign: [B]}", "}", "revoke: [A]", "revoke: [A], sign: [B]")
+		if got := run(t, job)[2]; got.Decision != want || got.UsersByCause["validation-off"] != 10 {
+			t.Errorf("{%s}: %v fail. %s", fields, got.UsersByCause, got.Reason())
+		}
+	}
+}
+
 func TestDoubtAboutAStolenKeyOutlastsItsCause(t *testing.T) {
 	const remove = "\n  - {id: remove, at: 50d, remove: [A]}"
 	for name, job := range map[string]*engine.Job{

@@ -27,6 +27,9 @@ func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing, since int64) 
 	f.To = min(f.To, until)
 	r.addDenialCauses(f, s, data)
 	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.
+		if r.behaviour.Validation == population.Enforcing { // Only the lack of an anchor has turned that off.
+			f.Also |= verdict.SetOf(verdict.StaleAnchor)
+		}
 		return
 	}
 	switch {
