@@ -42,6 +42,9 @@ func TestASoundRootSparesNobodyTheReplays(t *testing.T) {
 		"a cache cuts a revocation short": soundRoot("1h", stolenA+"{id: remove, at: 80d61m, remove: [A]}", "90d", "",
 			"{name: cache, count: 1, users: 0, software: powerdns, anchors: [A, B], restarts: [{at: 80d65m}]}, "+
 				isp+"software: bind, upstream: cache}"),
+		"seen without the key that a slow site still signs with": soundRoot("48h", switchB, "80d",
+			"limits: {users_failing: 1%}\nsites: [{name: a, share: 70%}, {name: b, share: 30%, propagation: 12h}]",
+			isp+"software: bind, site: b, learned: [B], observed_at: 70d1h}"),
 		"the plan ends during the last tries": soundRoot("10m", switchB+", {id: revoke, at: 80d, revoke: [A]}", "80d10m", "",
 			isp+"software: resolved, anchors: [A, B], tcp: false}"),
 	} {
