@@ -39,7 +39,7 @@ func MountReviews(mux *wire.Mux, reviewer *observe.Reviewer) {
 func (c *ComputeClient) Review(ctx context.Context, q observe.Question) (observe.Answer, error) {
 	answer, err := post[observe.Answer](ctx, c.reviewers, reviewPath, q)
 	if err != nil {
-		return answer, fault.Unavailablef("the saved logs have yet to be compared again: %s", fault.From(err).Message)
+		return answer, fault.Unavailablef("a coordinator has yet to review the record: %s", fault.From(err).Message)
 	}
 	return answer, nil
 }

@@ -22,6 +22,8 @@ type Config struct {
 	Survey func(ctx context.Context) Status
 	// ReviewLogs and ReviewJumps may be nil where none are saved.
 	ReviewLogs, ReviewJumps Reviewer
+	// ReviewLuck may be nil where no amendment eases the terms.
+	ReviewLuck LuckReviewer
 	// LendHoldings asks a coordinator for those. It may be nil too.
 	LendHoldings func(context.Context, HoldingsRequest) ([][]byte, error)
 	// Embedded is set if the replica runs inside a command, so that nobody has chosen to upgrade it.
@@ -42,6 +44,7 @@ type Local struct {
 	embedded bool
 
 	reviewLogs, reviewJumps Reviewer
+	reviewLuck              LuckReviewer
 	lendHoldings            func(context.Context, HoldingsRequest) ([][]byte, error)
 
 	uploads uploads
@@ -60,11 +63,12 @@ func NewLocal(config Config) *Local {
 		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
 		embedded:   config.Embedded,
 		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps, lendHoldings: config.LendHoldings,
-		turns:   newTurns(),
-		jobs:    jobs.NewCache(config.Store),
-		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
-		finds:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
-		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),
+		reviewLuck: config.ReviewLuck,
+		turns:      newTurns(),
+		jobs:       jobs.NewCache(config.Store),
+		reports:    memo.NewShared[string](256, memo.AsJSON[report.Phase]),
+		finds:      memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
+		shares:     memo.NewShared[string](128, memo.Bytes[engine.Shares]),
 	}
 }
 

@@ -34,11 +34,17 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 		if err == nil {
 			found.Foreseen, err = l.gate().Foreseen(ctx, run)
 		}
-		if err == nil && hasFindings(run) {
+		if err == nil && (hasFindings(run) || l.hasStakes(ctx, run)) {
 			l.sealFound(run, found)
 		}
 		return found, err
 	}))
+}
+
+// hasStakes reports whether amendments have changed a run's users, so that its margin may have needed a coordinator.
+func (l *Local) hasStakes(ctx context.Context, run journal.Run) bool {
+	stakes, _ := l.gate().Stakes(ctx, run.Name)
+	return stakes != nil && len(stakes.Falls)+len(stakes.Added) > 0
 }
 
 // sealFound spares the other replicas the search, and a wait for coordinators. A reader does not wait long for that.
@@ -75,6 +81,9 @@ func orUnchecked(found journal.Found, err error) (journal.Found, error) {
 func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found journal.Found, err error) {
 	of, err := l.weighed(ctx, run, judged)
 	found.Thin = of.Margin.Thin
+	if err == nil && found.Thin == nil && l.reviewLuck != nil {
+		found.Thin, err = l.reviewLuck(ctx, of)
+	}
 	if err == nil {
 		found.Review, err = l.reviewed(ctx, l, of, l.reviewLogs, l.reviewJumps)
 	}

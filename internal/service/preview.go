@@ -89,7 +89,7 @@ func (l *Local) preview(ctx context.Context, run journal.Run, d draft, command j
 func (l *Local) reading(store *journal.Store) *Local {
 	return &Local{
 		store: store, compute: l.compute, survey: l.survey, reviewLogs: l.reviewLogs, reviewJumps: l.reviewJumps,
-		turns: l.turns, jobs: l.jobs, reports: l.reports, finds: l.finds, shares: l.shares,
+		turns: l.turns, jobs: l.jobs, reports: l.reports, finds: l.finds, shares: l.shares, reviewLuck: l.reviewLuck,
 	}
 }
 

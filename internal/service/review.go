@@ -11,6 +11,9 @@ import (
 // A Reviewer adds to a review what one kind of a run's kept findings shows now.
 type Reviewer func(context.Context, Service, Reviewed, *journal.Review) error
 
+// A LuckReviewer finds a go that rests on luck within the gate's margin.
+type LuckReviewer func(context.Context, Reviewed) (*journal.Thin, error)
+
 // Reviewed is a real rollover before an irreversible step.
 type Reviewed struct {
 	Run journal.Run

@@ -107,6 +107,7 @@ func newReplica(f *frame) (part, error) {
 		Embedded:   f.Embedded,
 		Signer:     notedSigner{f.Identity, f.NoteSigner},
 		Compute:    compute,
+		ReviewLuck: observe.LuckBy(compute.Review),
 		ReviewLogs: observe.ReviewBy(compute.Review), ReviewJumps: watch.Review, LendHoldings: compute.Holdings,
 		Survey: func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
 	})

@@ -73,6 +73,23 @@ type Margin struct {
 	Eased bool
 	// Thin is set if some go does not stand on them.
 	Thin *journal.Thin
+	// Narrowed has the seeds on which the terms may bring more resolvers' luck to be at stake than the reports had.
+	Narrowed []Narrowing
+}
+
+// A Narrowing is that of the seed with some Index.
+type Narrowing struct {
+	Index int      `json:"index"`
+	Falls []string `json:"falls,omitempty"`
+	Added bool     `json:"added,omitempty"`
+	Rooms []Room   `json:"rooms"`
+}
+
+// A Room is the margin of a go, on the terms and as it is Reported.
+type Room struct {
+	Phase    int   `json:"phase"`
+	Spare    int64 `json:"spare"`
+	Reported int64 `json:"reported"`
 }
 
 // Reports reads those that a run has sealed.
@@ -112,6 +129,9 @@ func (t Terms) weigh(
 				return m, err
 			}
 		}
+		if w.rooms != nil {
+			m.Narrowed = append(m.Narrowed, Narrowing{index, w.losses.falls, w.fewest < w.users, w.rooms})
+		}
 	}
 	m.Spare = max(min(m.Spare, m.Allowed), 0)
 	return m, nil
@@ -125,6 +145,7 @@ type weighing struct {
 	index         int
 	users, fewest int64
 	losses        losses
+	rooms         []Room
 }
 
 // narrow takes one phase into a margin, if it is a go.
@@ -149,6 +170,10 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 			return err
 		}
 		spare = min(spare, w.strictest(w.fewest, (*plan.Limits).UsersExposed)-exposed)
+	}
+	reported := min(shown.Limit.LeastMargin(), cmp.Or(shown.Stressed, shown.Limit).Margin)
+	if spare >= 0 && (spare < reported || len(w.losses.falls) > 0) {
+		w.rooms = append(w.rooms, Room{phase, spare, shown.Limit.LeastMargin()})
 	}
 	isUnseen := w.isCut && phase == len(w.run.Phases)-1
 	if (spare < 0 || isUnseen) && m.Thin == nil && w.run.DecisionOf(phase) == report.Go {

@@ -31,6 +31,8 @@ type terms struct {
 	revoke, end int
 	limits      string
 	stolen      bool
+	// faults are the signer's.
+	faults string
 }
 
 var usualTerms = terms{revoke: 100, end: 200, limits: "users_failing: 1%"}
@@ -39,7 +41,7 @@ var usualTerms = terms{revoke: 100, end: 200, limits: "users_failing: 1%"}
 func (t terms) plan() service.Document {
 	text := strings.NewReplacer("end: 120d", fmt.Sprintf("end: %dd", t.end),
 		"zsk: {algorithm: RSASHA256, bits: 2048}", "zsk: {algorithm: RSASHA256, bits: 1024, rolls: [90d], overlap: 5d}",
-		"at: 80d", fmt.Sprintf("at: %dd", t.revoke)).Replace(servicetest.Plan)
+		"zone:", "zone:\n  faults: ["+t.faults+"]", "at: 80d", fmt.Sprintf("at: %dd", t.revoke)).Replace(servicetest.Plan)
 	if t.stolen {
 		text = strings.Replace(text, "sign: [K2]", "sign: [K2], compromise: [K1]", 1)
 	}
@@ -49,12 +51,13 @@ func (t terms) plan() service.Document {
 // newOnTerms returns a record before its revocation, with rows of hostColumns and perhaps some groups.
 func newOnTerms(t *testing.T, first terms, rows, groups string, seeds ...uint64) record {
 	r := record{t, servicetest.New()}
+	reviewer := observe.NewReviewer(r.Coordinator())
 	r.Local = service.NewLocal(service.Config{
 		Store: r.Store, Compute: r.Coordinator(),
 		Survey: func(context.Context) service.Status {
 			return service.Status{Nodes: []service.Node{{Role: "coordinator", Up: true, Computing: true}}}
 		},
-		ReviewLogs: observe.ReviewBy(observe.NewReviewer(r.Coordinator()).Answer), ReviewJumps: watch.Review,
+		ReviewLogs: observe.ReviewBy(reviewer.Answer), ReviewLuck: observe.LuckBy(reviewer.Answer), ReviewJumps: watch.Review,
 	})
 	r.Store.Now = func() time.Time { return time.Date(2027, 6, 19, 0, 0, 0, 0, time.UTC) }
 	files := []resolvers.Source{{Name: "hosts.csv", Data: []byte(hostColumns + rows)}}
@@ -242,6 +245,29 @@ func TestLacksAndJumpsAreWeighedOnTheStepsRealDate(t *testing.T) {
 		})
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// The bank fetches the keys during the signer's fault at about one hour in twelve. The others do not count.
+func TestLuckIsWeighedOnTheOneMargin(t *testing.T) {
+	const small = "groups: [{name: small, count: 200, users: 50, validation: 'off'}]"
+	grows, padding := updating("id,users\nbank,150\n"), updating("id,users,validation\nnew,10000,off\n")
+	for name, c := range map[string]struct {
+		rows   string
+		writes []func(record)
+	}{
+		"added users":     {"bank,10,unbound,,,,,\n", all(padding, grows)},
+		"its own":         {"bank,150,unbound,,,,,\n", all(updating("id,users,learned,observed_at\nbank,10,K1 K2,2027-06-02\n"))},
+		"those behind it": {"bank,0,unbound,,,,,\nhomes,150,dnsmasq,,K1 K2,bank,,\n", all(updating("id,users\nhomes,10\n"))},
+	} {
+		for faults, want := range map[string]bool{"": false, "{from: 70d, for: 2h, kind: bad-signatures}": true} {
+			first := usualTerms
+			first.faults, first.limits = faults, "users_failing: 1%, except: [validation-off]"
+			got := newOnTerms(t, first, c.rows, small).after(c.writes...)
+			if strings.Contains(got, "left room for the luck of") != want || !want && got != "" {
+				t.Errorf("with %s and the faults %q: %q", name, faults, got)
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/gate"
 	"halvard.example/rollcall/report"
 )
 
@@ -22,12 +23,16 @@ type Question struct {
 	// Spare is that of the gate's margin, and Falls names the lists of the users that the run has lost.
 	Spare int64    `json:"spare"`
 	Falls []string `json:"falls,omitempty"`
+	// Luck, with Judged alone, asks about that in place of the logs.
+	Luck *gate.Narrowing `json:"luck,omitempty"`
 }
 
 // An Answer has a finding for each of the newest days, and the days whose saved lags give way to those.
 type Answer struct {
 	Days      []report.Signals `json:"days,omitempty"`
 	Disproved []time.Time      `json:"disproved,omitempty"`
+	// Thin answers a question about luck.
+	Thin *journal.Thin `json:"thin,omitempty"`
 	// Refusal is set in their place if the logs cannot be compared, and asking again would not help.
 	Refusal *fault.Error `json:"refusal,omitempty"`
 }
@@ -77,15 +82,16 @@ func needsReview(of service.Reviewed, history journal.History) bool {
 		outdated && (of.Judged.Name == run.Name || logs[0].Day.After(run.Phases[run.Saved+1].From)))
 }
 
-// questionOf leaves out what tells a run from one that was only tried, or that has had a step approved since.
-func questionOf(of service.Reviewed, history journal.History) Question {
-	timeless := func(run journal.Run) journal.Run {
-		return journal.Run{
-			Name: run.Name, Inputs: run.Inputs, Users: run.Users,
-			Phases: run.Phases, Seeds: run.Seeds, Saved: run.Saved,
-			Signals: run.Signals, Lacks: run.Lacks, KeyTags: run.KeyTags, Retagged: run.Retagged,
-		}
+// timeless leaves out what tells a run from one that was only tried, or that has had a step approved since.
+func timeless(run journal.Run) journal.Run {
+	return journal.Run{
+		Name: run.Name, Inputs: run.Inputs, Users: run.Users,
+		Phases: run.Phases, Seeds: run.Seeds, Saved: run.Saved,
+		Signals: run.Signals, Lacks: run.Lacks, KeyTags: run.KeyTags, Retagged: run.Retagged,
 	}
+}
+
+func questionOf(of service.Reviewed, history journal.History) Question {
 	q := Question{
 		Run: timeless(of.Run), Judged: timeless(of.Judged), Spare: of.Margin.Spare, Falls: of.Falls,
 	}

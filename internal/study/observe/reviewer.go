@@ -84,6 +84,9 @@ func (r *Reviewer) Answer(ctx context.Context, q Question) (Answer, error) {
 
 // review compares the logs as if they were all saved again at once.
 func (r *Reviewer) review(ctx context.Context, q Question) (Answer, error) {
+	if q.Luck != nil {
+		return r.reviewLuck(ctx, q.Judged, *q.Luck)
+	}
 	c, err := r.begin(ctx, q)
 	if err != nil {
 		return Answer{}, err
