@@ -14,6 +14,10 @@
 
 **Counts from captures.** One that replaces another adds no users and loses none. Newcomers' counts do count as added, less what the others lose to them. Counting those only at their latest would let a capture of other sources pad the total.
 
+**Luck.** A coordinator replays whoever exceeds the gate's margin at their most users, unless the report has replayed them with as many. It holds each against a population in which nobody else fails and whose limit is that margin. So the peak is scaled with it, and is too kind where the peak is what leaves the margin thin. Clients are not replayed as witnesses, and nor is the drift of many. Objecting without a replay was rejected, since a growing healthy record nearly always has a resolver between the two margins.
+
+**An earlier end.** No report covers the time that it cut off. So the last phase is `Thin` as soon as anything else has changed.
+
 **Bounds that err to the safe side.**
 - Exposure is known only where a phase ends, so an earlier end counts with the worse of the two around it.
 - If a cause was excepted later, everybody who fails or is unknown in the phase counts.
@@ -22,4 +26,4 @@
 
 **A wrong guess.** The first version of that test passed because its rows lacked `software`, so that every phase was `undecided`. It now counts how many records were open, turned and lagged.
 
-**Cost.** Where stated users have fallen and somebody fails, the gate always reads those phases' verdicts. A step on another date compares the logs again if that date leaves less margin. `observe` and `watch` know the earlier plans but not the earlier counts, so the gate can find a lag that they did not.
+**Cost.** Where stated users have fallen and somebody fails, the gate always reads those phases' verdicts. A step on another date compares the logs again if that date leaves less margin. Once stated users have changed, a report at the gate needs a coordinator for its seal, once for each state. `observe` and `watch` know the earlier plans but not the earlier counts, so the gate can find a lag that they did not.

@@ -83,6 +83,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 		result.Load, err = compareLoad(ctx, run, given.Sites)
 	}
 	if err == nil {
+		result.Inputs = run.Inputs
 		result.PlayedUntil, err = run.PlayedUntil(ctx, []int{max(run.Reported()-1, 0)})
 	}
 	return result, err

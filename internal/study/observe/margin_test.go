@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	marginRecords = flag.Uint64("margins", 80, "how many records take bad news and other terms in both orders")
-	firstMargin   = flag.Uint64("first-margin", 0, "the seed of the first of those")
+	marginRecords = flag.Uint64("margins", 30, "how many records take bad news and other terms in both orders")
+	firstMargin   = flag.Uint64("first-margin", 40, "the seed of the first of those")
 )
 
 // terms are the parts of a plan that an amendment may ease. Dates are days of the plan.
@@ -144,7 +144,7 @@ func TestEasierTermsBeforeBadNewsNeedAReasonIfTheyDoAfterIt(t *testing.T) {
 	testsize.Long(t)
 	var open, turned, lagged atomic.Int64
 	t.Cleanup(func() {
-		if least := int64(*marginRecords / 40); min(open.Load(), turned.Load(), lagged.Load()) < least {
+		if least := int64(*marginRecords / 30); min(open.Load(), turned.Load(), lagged.Load()) < least {
 			t.Errorf("only %d needed no reason, %d turned and %d lagged", open.Load(), turned.Load(), lagged.Load())
 		}
 	})

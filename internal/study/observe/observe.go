@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -35,6 +36,8 @@ type Signals struct {
 // Comparison is signals beside the forecast.
 type Comparison struct {
 	Run string `json:"run"`
+	// Inputs are those of the forecast, which a program names when it posts the finding.
+	Inputs journal.Inputs `json:"inputs"`
 	// Keys are those of the plan whose tags are known.
 	Keys []string `json:"keys"`
 	// Days has each day with a signal, within the run's complete phases or on the day of its next step.
