@@ -20,6 +20,7 @@
 
 **Bounds that err to the safe side.**
 - Exposure is known only where a phase ends, so an earlier end counts with the worse of the two around it.
+- If anybody may be exposed, all lost users count as exposed.
 - If a cause was excepted later, everybody who fails or is unknown in the phase counts.
 
 **Where the order still matters.** A saved lag outlasts any amendment, since only evidence lifts it. So a lag that was saved under a date with a thin margin stays when the step moves to a better date, while in the other order there is none. The seeded test therefore moves the step into a thinner margin and between equal ones, and not out of one.

@@ -161,3 +161,20 @@ func TestNoReportCoversTheTimeThatAnEarlierEndCutOff(t *testing.T) {
 		}
 	}
 }
+
+// The bank validates either way, and only one of its candidates keeps the stolen key.
+func TestLostUsersCountIfTheyMayBeExposed(t *testing.T) {
+	const groups = "groups: [{name: isp, count: 1, users: 1000}, {name: bank, count: 1, users: %d, anchors: [K1, K2], " +
+		"updates: opaque, candidates: [{updates: automatic}, {updates: manual}]}]"
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: edited(limitedPlan, "sign: [K2]|sign: [K2], compromise: [K1]"), Actual: true,
+		Population: text(fmt.Sprintf(groups, 100)),
+	}))
+	must.Have(c.Step(t.Context(), performed("publish", 10)))
+	must.Have(c.Step(t.Context(), performed("switch", 60)))
+	amendResolvers(t, c, text(fmt.Sprintf(groups, 10)))
+	if got := objections(t, c, c.Compute(t, "real")); !strings.Contains(got, "90 users from resolvers that may trust") {
+		t.Errorf("got %q", got)
+	}
+}

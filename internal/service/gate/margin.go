@@ -146,6 +146,8 @@ type weighing struct {
 	users, fewest int64
 	losses        losses
 	rooms         []Room
+	// lostExposed is the lost users that count as exposed.
+	lostExposed int64
 }
 
 // narrow takes one phase into a margin, if it is a go.
@@ -165,7 +167,7 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 	spare := min(w.left(shown, shown.Limit), w.left(shown, cmp.Or(shown.Stressed, shown.Limit))) - lost.users
 	m.Spare = min(m.Spare, spare)
 	if shown.Limit.Exposed != nil {
-		exposed, err := w.mostExposed(ctx, shown.Limit.Exposed.Users+lost.users)
+		exposed, err := w.mostExposed(ctx, shown)
 		if err != nil {
 			return err
 		}
@@ -213,10 +215,10 @@ func (t Terms) deadlines() (ends []int64) {
 	return ends
 }
 
-// mostExposed bounds the users who trust a stolen key at any end, given those at the present one.
+// mostExposed bounds the users who trust a stolen key at any end, given the last phase.
 // Reports count them only where a phase ends, so those on both sides of an earlier end stand for it.
-func (w *weighing) mostExposed(ctx context.Context, most int64) (int64, error) {
-	is := w.Plans[0]
+func (w *weighing) mostExposed(ctx context.Context, last report.Phase) (most int64, _ error) {
+	is, ends := w.Plans[0], []report.Phase{last}
 	for _, end := range w.deadlines() {
 		phase := len(is.Steps)
 		for phase > 0 && !w.beginsBefore(phase, end) {
@@ -231,9 +233,18 @@ func (w *weighing) mostExposed(ctx context.Context, most int64) (int64, error) {
 			if err != nil {
 				return 0, err
 			}
-			exposed := cmp.Or(shown.Exposed, &report.Exposure{Users: w.users})
-			most = max(most, exposed.Users+exposed.UsersUnknown+w.losses.total)
+			ends = append(ends, shown)
 		}
+	}
+	for _, shown := range ends {
+		e := cmp.Or(shown.Exposed, &report.Exposure{Users: w.users})
+		if e.Resolvers+e.Unknown > 0 { // No record says who may be exposed, so all who have lost users may be.
+			if err := w.losses.read(ctx); err != nil {
+				return 0, err
+			}
+			w.lostExposed = w.losses.total
+		}
+		most = max(most, e.Users+e.UsersUnknown+w.lostExposed)
 	}
 	return most, nil
 }
@@ -254,6 +265,8 @@ func (w *weighing) thin(shown report.Phase, lost harm) *journal.Thin {
 	}
 	add(lost.users > 0, "took "+display.Plural(lost.users, "user")+
 		" from resolvers that fail or are unknown (the most from "+lost.largest+")")
+	add(lost.users == 0 && w.lostExposed > 0,
+		"took "+display.Plural(w.lostExposed, "user")+" from resolvers that may trust a stolen key")
 	add(thin.Added, "added "+display.Plural(w.users-w.fewest, "user"))
 	add(slices.ContainsFunc(w.Plans, func(was *plan.Plan) bool {
 		return len(Loosenings(was.Limits, w.Plans[0].Limits)) > 0

@@ -49,9 +49,9 @@ type harm struct {
 	largest string
 }
 
-// of returns what those have lost who do not validate in a phase, or trust a stolen key that its limits count.
+// of returns what those have lost who do not validate in a phase.
 func (l *losses) of(ctx context.Context, phase int, shown report.Phase) (none harm, _ error) {
-	if len(l.falls) == 0 || shown.Fails+shown.Unknown == 0 && shown.Limit.Exposed == nil {
+	if shown.Fails+shown.Unknown == 0 {
 		return none, nil
 	}
 	if err := l.read(ctx); err != nil || l.total == 0 {
@@ -61,14 +61,11 @@ func (l *losses) of(ctx context.Context, phase int, shown report.Phase) (none ha
 	if err != nil {
 		return none, err
 	}
-	stolen := l.job.Timeline().Phases[phase].Stolen
-	return l.byTheHarmed(ctx, blocks, func(r *verdict.Record) bool {
-		return r.Verdict != verdict.Validates || shown.Limit.Exposed != nil && r.Trusts&stolen != 0
-	})
+	return l.byTheHarmed(ctx, blocks)
 }
 
 func (l *losses) read(ctx context.Context) error {
-	if l.job != nil {
+	if l.job != nil || len(l.falls) == 0 {
 		return nil
 	}
 	inputs := l.run.Inputs
@@ -129,9 +126,7 @@ func lossesOf(ctx context.Context, r *population.Roster, most map[string]int64) 
 	return losses, total, err
 }
 
-func (l *losses) byTheHarmed(
-	ctx context.Context, blocks [][]byte, isHarmed func(*verdict.Record) bool,
-) (lost harm, err error) {
+func (l *losses) byTheHarmed(ctx context.Context, blocks [][]byte) (lost harm, err error) {
 	harmed := make([][]loss, len(l.byShard))
 	err = parallel.Each(ctx, len(harmed), func(shard int) error {
 		if len(l.byShard[shard]) == 0 {
@@ -139,7 +134,7 @@ func (l *losses) byTheHarmed(
 		}
 		records, err := l.job.Records(shard, blocks[shard])
 		if err == nil {
-			isSound := func(one loss) bool { return !isHarmed(&records[one.place]) }
+			isSound := func(one loss) bool { return records[one.place].Verdict == verdict.Validates }
 			harmed[shard] = slices.DeleteFunc(slices.Clone(l.byShard[shard]), isSound)
 		}
 		return err
