@@ -43,9 +43,10 @@ func TermsOf(ctx context.Context, s Histories, run journal.Run) (terms Terms, er
 	if uncut := *terms.Plans[0]; uncut.End < longest.End {
 		uncut.End = longest.End
 		hash := hashes[slices.Index(terms.Plans, longest)]
-		terms.isCut = uncut.Hash() != longest.Hash() || !slices.ContainsFunc(history.Entries, func(e journal.Entry) bool {
+		isReport := func(e journal.Entry) bool {
 			return e.Plan == hash && e.Population == run.Population && e.Seal != nil
-		})
+		}
+		terms.isCut = uncut.Hash() != longest.Hash() || !slices.ContainsFunc(history.Entries, isReport)
 	}
 	return terms, nil
 }

@@ -55,7 +55,8 @@ func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_
 	broken := make([][]score, len(kinds))
 	err = parallel.Each(ctx, len(kinds), func(k int) (err error) {
 		w := tried[k]
-		one := replayer{stake: stake{w.Index, w.Users, w.Shared}, job: j, scene: scene, drawn: kinds[k], replays: allHours}
+		one := replayer{job: j, scene: scene, drawn: kinds[k], replays: allHours}
+		one.stake = stake{Index: w.Index, Users: w.Users, Shared: w.Shared}
 		one.above, one.drawn.Users = j.cachesAbove(&one.drawn), w.Users
 		if w.Shared { // It then stands in for its clients, and without an inquiry they all share its fate.
 			one.Users++
