@@ -28,7 +28,8 @@ type Wager struct {
 // they do, or nil. One stands for all of its kind, and a kind beyond the bound on work counts as lost.
 func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_ *Wager, phase int, _ error) {
 	const mostKinds = 256
-	scene, err := j.sceneOf(ctx, j.provisionalTask(shares, load.Lottery{}))
+	task := j.provisionalTask(shares, load.Lottery{})
+	scene, err := j.sceneOf(ctx, task)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -52,10 +53,10 @@ func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_
 			kinds, tried = append(kinds, drawn), append(tried, w)
 		}
 	}
-	broken := make([][]score, len(kinds))
+	broken, setting := make([][]score, len(kinds)), j.settingOf(task)
 	err = parallel.Each(ctx, len(kinds), func(k int) (err error) {
 		w := tried[k]
-		one := replayer{job: j, scene: scene, drawn: kinds[k], replays: allHours}
+		one := replayer{job: j, scene: scene, setting: setting, drawn: kinds[k], replays: allHours}
 		one.stake = stake{Index: w.Index, Users: w.Users, Shared: w.Shared}
 		one.above, one.drawn.Users = j.cachesAbove(&one.drawn), w.Users
 		if w.Shared { // It then stands in for its clients, and without an inquiry they all share its fate.
