@@ -41,6 +41,7 @@ func TestAnImageHasAKeyOnlyOnEvidence(t *testing.T) {
 		{both, powerDNS, "old", every},
 		{late, resolved + release("systemd-resolved", "252.39-1~deb12u2"), "new old", ""},
 		{late, resolved + release("systemd-resolved", "257-9"), "old", ""},
+		{late, resolved + release("systemd", "249.11-0ubuntu3"), "old", ""},
 		{late, resolved + release("systemd-resolved", "258~rc1-1"), "new old", ""},
 		{late, bind + release("bind9", "1:9.20.4-1"), "old", every},
 		{late, fmt.Sprintf(unbound, 1798761600), "old", ""},

@@ -74,6 +74,9 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	}
 	looks, isSure := s.looksBeforeLateKeys(row)
 	row.cells["seen_before"] = recordList(looks)
+	if written := latest(saved, lastChange(&s.State)); reason != "" && !written.IsZero() && row.isReadOnly() {
+		orElse("observed_at: "+input.FormatDate(written), reason) // It may have learned more than it could write.
+	}
 	switch {
 	case untaken != "":
 		orElse("learned: "+asWritten,
@@ -82,6 +85,10 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		orElse("seen_before: []", "it got a key only after that signed alone, unless its state was made anew then")
 	}
 	return reason, candidates
+}
+
+func (row *hostRow) isReadOnly() bool {
+	return strings.EqualFold(row.given["state"], "read-only") || row.given["read_only_from"] != ""
 }
 
 func (im *inventoryImport) readState(row *hostRow, state *host.State, doubts *[]string) *stateReading {

@@ -71,6 +71,8 @@ func TestAllThatAStateSaysCounts(t *testing.T) {
 		"drawn clock":           {bindCopy(41, 45), 40, "clock_offset={uniform: [0s, 1h]}", "unknown"},
 		"journal in step":       {bindCopy(21, 40) + bindJournal(6), 20, "", "validates"},
 		"journal ahead":         {bindCopy(21, 40) + bindJournal(7), 20, "", "unknown"},
+		"negative anchor":       {bindCopy(21, 40) + "-- a/_default.nta --\n. forced 20270125000000\n", 20, "", "unknown"},
+		"read-only since":       {bindCopy(21, 40), 70, "state=read-only; read_only_from=21d", "unknown"},
 		"stuck, and then lost":  {bindCopy(20, 10), 40, "state=lost; anchors=old; restarts=70d", "unknown"},
 	} {
 		inventory := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: stateRow(t, c.files, c.copied, c.set)}}}

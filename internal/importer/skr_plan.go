@@ -37,6 +37,10 @@ func (im *planImport) ceremonies(files []source) error {
 		return err
 	}
 	for _, b := range bundles {
+		if slices.ContainsFunc(b.members, func(m member) bool { return m.signs && m.flags == dnskey.ZSK }) {
+			return fault.BadInputf("a zone-signing key signs this key set, which a plan cannot describe").
+				At(b.file, b.line).WithFix("write the plan by hand, with a further key that signs in its place")
+		}
 		im.addStep(p, b)
 	}
 	if im.Base != nil {

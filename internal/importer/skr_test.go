@@ -215,6 +215,7 @@ func TestResponsesThatWillNotDo(t *testing.T) {
 		},
 		"2 keys and 0 signatures":             {response(t, 0, "1 A")},
 		"no key-signing key signs":            {response(t, 0, "1 A*", "1* A", "1 A*")},
+		"a zone-signing key signs":            {response(t, 0, "1* A*")},
 		"import only one of them":             {good, response(t, 1, "1 A*")},
 		"nothing is signed from 2027-02-01":   {good, response(t, 9, "1 A* B")},
 		"revoked, which cannot be undone":     {response(t, 0, "1 A* B", "1 A! B*", "1 A B*")},

@@ -87,6 +87,11 @@ func readBIND(r *resolverDraft, main source) {
 	}
 	*r = *first
 	r.access = readBINDAccess(statements, options, views)
+	for _, file := range r.openAll("*.nta") {
+		if strings.Contains("\n"+file.text, "\n. ") {
+			note(&r.anchorDoubts, "%s has a negative trust anchor for the root", file.name)
+		}
+	}
 	if r.Updates == Automatic && r.Validation != Off {
 		r.findBINDState(recursing, setting{block: options}.child("managed-keys-directory").arg(0))
 	}

@@ -43,6 +43,7 @@ func (c bindCheck) checkViews(statements []setting) {
 			c.checkView(slices.Concat(inherited, s.block))
 		}
 	}
+	c.checkSharedZones(statements)
 	written := map[string]bool{}
 	setting{block: statements}.walk([]string{"**", "zone"}, func(zone setting) {
 		file := zone.child("file").arg(0)
@@ -54,6 +55,20 @@ func (c bindCheck) checkViews(statements []setting) {
 		}
 		written[file] = true
 	})
+}
+
+// checkSharedZones refuses an in-view unless an earlier view has that zone. A part of a configuration may lack it.
+func (c bindCheck) checkSharedZones(statements []setting) {
+	defined := map[[2]string]bool{}
+	for _, statement := range statements {
+		setting{block: []setting{statement}}.walk([]string{"**", "zone"}, func(zone setting) {
+			name, shared := plainName(zone.arg(0)), zone.child("in-view")
+			if shared.name != "" && !defined[[2]string{shared.arg(0), name}] && !c.unusual {
+				c.refuse(shared, "takes "+input.Quote(name)+" from a view that does not have it by then")
+			}
+			defined[[2]string{statement.arg(0), name}] = statement.name == "view"
+		})
+	}
 }
 
 func (c bindCheck) checkView(settings []setting) {

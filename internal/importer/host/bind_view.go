@@ -18,6 +18,8 @@ type bindView struct {
 	last                   map[string]setting
 	acls                   map[string][]setting
 	zones, disabledDigests []setting
+	// replyLimits hold for only some of its clients.
+	replyLimits []setting
 }
 
 // readBINDView takes the settings from the outermost scope to the innermost, which wins.
@@ -36,6 +38,9 @@ func (r *resolverDraft) readBINDView(scopes ...[]setting) (recurses bool) {
 		r.listen(onAny, DNSPort)
 	}
 	if s, given := v.last["nocookie-udp-size"]; given {
+		v.replyLimits = append(v.replyLimits, s)
+	}
+	for _, s := range v.replyLimits {
 		const usualReply = 1232
 		r.MaxReply = min(r.packetSize(s), cmp.Or(r.MaxReply, usualReply))
 	}
@@ -79,12 +84,25 @@ func (v *bindView) table() table {
 		"forward": keep, "forwarders": keep, "blackhole": keep, "response-policy": keep,
 		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
 		"server": func(s setting) {
+			s.walk([]string{"max-udp-size"}, func(s setting) { v.replyLimits = append(v.replyLimits, s) })
 			matters := func(s setting) bool { return !bindGrammar().harmless.allows("server."+s.name, s) }
 			if slices.ContainsFunc(s.block, matters) {
 				v.obstruct(s, s.child("bogus").isOn(), s.arg(0))
 			}
 		},
 		"zone": func(s setting) { v.zones = append(v.zones, s) },
+
+		"dyndb": keep,
+		"dlz": func(s setting) { // A database may hold any zone, but Samba's has only its own.
+			if !s.child("search").isOff() && !strings.Contains(s.child("database").arg(0), "/dlz_bind9") {
+				v.unmodelled(s)
+			}
+		},
+		"plugin": func(s setting) {
+			if !hasName(s.arg(1), "filter-a", "filter-a.so", "filter-aaaa", "filter-aaaa.so") {
+				v.unmodelled(s)
+			}
+		},
 	}
 }
 
@@ -150,7 +168,8 @@ func (v *bindView) route() {
 			v.doubtf("%s serves its own copy of the root zone, which a row cannot describe", zone.file)
 		}
 	}
-	v.ForwardFirst = !policy.is("only")
+	_, v.UnnamedForwarder = v.last["dyndb"] // FreeIPA's driver loads forwarders, and their policy, from LDAP.
+	v.ForwardFirst = !policy.is("only") && !v.UnnamedForwarder
 	for _, server := range servers.block {
 		v.Forwarders = append(v.Forwarders, ParseEndpoint(server.name, bindPort(server, bindPort(servers, DNSPort))))
 	}

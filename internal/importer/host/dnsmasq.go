@@ -10,10 +10,19 @@ import (
 	"strings"
 )
 
+// openWrtDnsmasq has the names of what OpenWrt writes for each instance, which includes dnsmasq.conf.
+var openWrtDnsmasq = []string{"var/etc/dnsmasq.conf*", "tmp/etc/dnsmasq.conf*", "dnsmasq.conf.cfg*"}
+
 var dnsmasq = program{
 	software: "dnsmasq",
-	mains:    []string{"dnsmasq.conf"},
-	parts:    []string{"dnsmasq.d/*.conf"},
+	mains:    append([]string{"dnsmasq.conf"}, openWrtDnsmasq...),
+	opens: func(r *resolverDraft) []string {
+		if len(r.folder.matching(openWrtDnsmasq...)) > 0 {
+			return openWrtDnsmasq
+		}
+		return []string{"dnsmasq.conf"}
+	},
+	parts: []string{"dnsmasq.d/*.conf"},
 	openings: []string{
 		"dnssec", "trust-anchor=", "conf-file=", "conf-dir=", "server=", "listen-address=", "interface=", "cache-size=",
 		"no-resolv", "domain-needed", "bogus-priv", "dhcp-range=", "edns-packet-max=",

@@ -11,7 +11,7 @@ import (
 // debianPackages names the packages of each program.
 var debianPackages = map[string][]string{
 	"unbound": {"unbound"}, "bind": {"bind9"}, "knot": {"knot-resolver", "knot-resolver6"},
-	"powerdns": {"pdns-recursor"}, "dnsmasq": {"dnsmasq-base"}, "resolved": {"systemd-resolved"},
+	"powerdns": {"pdns-recursor"}, "dnsmasq": {"dnsmasq-base"}, "resolved": {"systemd-resolved", "systemd"},
 }
 
 // installed returns the version of the first of some packages that is in dpkg's list, if that was copied.

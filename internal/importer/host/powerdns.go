@@ -67,7 +67,7 @@ func readPowerDNS(r *resolverDraft, main source) {
 		p.validate()
 		r.listen(orElse(p.addresses, onLoopback), cmp.Or(parsePort(p.port.arg(0)), DNSPort))
 	}
-	if p.lua.arg(0) != "" && r.Validation != Off {
+	if p.lua.arg(0) != "" {
 		r.include(p.lua, p.lua.arg(0), script.read)
 	}
 	if p.anchorFile.arg(0) != "" {

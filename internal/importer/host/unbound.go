@@ -40,7 +40,9 @@ type unboundClause struct {
 	// first is set if it turns to the root's servers when these fail.
 	first bool
 	// unused is set for a copy of a zone from which it does not resolve.
-	unused   bool
+	unused bool
+	// hidden is set for one from which it does not answer its clients.
+	hidden   bool
 	tls, tcp bool
 }
 
@@ -149,6 +151,7 @@ func (u *unboundDraft) table() table {
 		"root-hints":             u.setHints,
 		"local-zone":             u.localZone,
 		"local-data":             u.localData,
+		"local-zone-override":    u.localData, "local-zone-tag": u.localData,
 
 		"interface": listen, "ip-address": listen,
 		"port": keep, "interface-automatic": keepFlag, "interface-automatic-ports": keep,
@@ -163,6 +166,7 @@ func (u *unboundDraft) table() table {
 		"forward-tls-upstream": tls, "forward-ssl-upstream": tls,
 		"forward-tcp-upstream": func(s setting) { u.clause().tcp = u.flag(s) },
 		"for-upstream":         func(s setting) { u.clause().unused = !u.flag(s) },
+		"for-downstream":       func(s setting) { u.clause().hidden = !u.flag(s) },
 	}
 }
 
@@ -224,6 +228,7 @@ func blocksRoot(s setting) bool {
 	return s.name == "local-zone" && s.is(".") && !slices.Contains(passing, s.arg(1))
 }
 
+// localData doubts a setting whose value begins with the root's name.
 func (u *unboundDraft) localData(s setting) {
 	if words := strings.Fields(s.arg(0)); len(words) > 0 && words[0] == "." {
 		u.unmodelled(s)
@@ -261,6 +266,8 @@ func (u *unboundDraft) route() {
 		// A copy that is kept up to date and has a fallback (RFC 8806) changes nothing.
 		case c.name == "stub-zone", c.name == "auth-zone" && !c.unused && (!c.first || len(c.servers) == 0):
 			u.otherRoot(c.setting)
+		case c.name == "auth-zone" && !c.hidden:
+			u.doubtf("%s has a copy of the root without for-downstream: no, so its clients get only referrals", c.file)
 		}
 	}
 	port := uint16(DNSPort)
