@@ -120,3 +120,42 @@ func TestAGeneratedGroupIsOneInEitherUnicodeForm(t *testing.T) {
 	_, err := first.Extend(t.Context(), population.Source{Name: "b.yaml", Data: groups("caf\u00e9")})
 	same(t, true, err != nil)
 }
+
+// trustsK2 reports whether a resolver's first candidate was last seen with that key.
+func trustsK2(r *population.Roster, id string) bool {
+	b := drawAll(r)[id].Behaviours[0]
+	accepted, _ := b.Stored()
+	return (b.Anchors|accepted)&2 != 0
+}
+
+func TestASignalThatMayBeAnothersGivesNoKey(t *testing.T) {
+	const sound = "|id,source,anchors,observed_at\n192.0.2.1,signal,K1 K2,90d"
+	for fixed, other := range map[string]string{
+		"192.0.2.1": "192.0.2.1:5353", "192.0.2.1:5353": "192.0.2.1", "192.0.2.1/bind": "192.0.2.1",
+	} {
+		row := "id,updates,anchors\n" + fixed + ",manual,K1"
+		for files, want := range map[string]bool{
+			row + sound: true, row + "\n" + other + ",," + sound: false,
+			"id\n" + other + "|" + row + sound: false, "id\n" + other + sound + "|" + row: false,
+		} {
+			r := after(t, files)
+			carried := must.Have(r.CarryOver(t.Context(), nil))
+			same(t, []any{files, want, want}, []any{files, trustsK2(r, fixed), trustsK2(carried, fixed)})
+		}
+	}
+}
+
+func TestANewcomerHearsWhatItsSourceHasSignalled(t *testing.T) {
+	for _, id := range []string{"192.0.2.1:5353", "192.0.2.1/unbound", "192.0.2.0/24"} {
+		signal, row := signalOf("192.0.2.1"), "id,users\n"+id+",9"
+		together := populationtest.Revision(row)
+		together.Update = append(populationtest.Revision(signal).Update, together.Update...)
+		pop, _, err := after(t, "id\na").Revise(t.Context(), together)
+		for i, r := range []*population.Roster{
+			after(t, "id\na|"+row+"|"+signal), after(t, "id\na|"+signal+"|"+row), bind(testPlan(), must.Have(pop, err)),
+		} {
+			resolver := drawAll(r)[id]
+			same(t, []any{id, i, true, int64(9)}, []any{id, i, resolver.ObservedAt() > 0, resolver.Users})
+		}
+	}
+}

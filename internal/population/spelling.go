@@ -4,20 +4,16 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
-	"halvard.example/rollcall/internal/population/value"
 )
 
 // joinGroups gives one name to the groups of rows whose names differ only in their Unicode form: that of a stored or a
@@ -65,151 +61,7 @@ func (r *reader) joinGroups() error {
 	return nil
 }
 
-// An addressBook lists, in order, those of a roster's ids that a source's plain name is not enough to find.
-type addressBook struct {
-	bySource map[string][]string
-	byPrefix map[netip.Prefix][]string
-}
-
-func (r *Roster) addressBook(ctx context.Context) (addressBook, error) {
-	book := addressBook{map[string][]string{}, map[netip.Prefix][]string{}}
-	var mutex sync.Mutex
-	err := r.eachID(ctx, func(_ *Shard, _ int, text []byte) {
-		id := string(text)
-		source, prefix := PlainID(id), PrefixIn(id)
-		if source == id && !prefix.IsValid() {
-			return
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if source != id {
-			book.bySource[source] = append(book.bySource[source], id)
-		}
-		if prefix.IsValid() {
-			book.byPrefix[prefix] = append(book.byPrefix[prefix], id)
-		}
-	})
-	for _, ids := range book.bySource {
-		slices.Sort(ids)
-	}
-	for _, ids := range book.byPrefix {
-		slices.Sort(ids)
-	}
-	return book, err
-}
-
-// rowsOf returns the ids of all the resolvers that an id's source is.
-func (b addressBook) rowsOf(known *finder, id string) ([]string, error) {
-	source := PlainID(id)
-	_, found, err := known.find(source)
-	if found {
-		return append([]string{source}, b.bySource[source]...), err
-	}
-	return b.bySource[source], err
-}
-
-// around returns the ids of the prefix within which an id's address lies.
-func (b addressBook) around(id string) []string {
-	if len(b.byPrefix) == 0 {
-		return nil
-	}
-	address, err := netip.ParseAddr(PlainID(id))
-	if err != nil {
-		return nil
-	}
-	return b.byPrefix[PrefixOf(address)]
-}
-
-// matchSignals hands each dated signal to all the resolvers that its source is, or else to its prefix.
-func (v *reviser) matchSignals(ctx context.Context) error {
-	if !slices.ContainsFunc(v.news, func(r inventory.Row) bool { return r.HasDatedSignal() }) {
-		return nil
-	}
-	book, err := v.from.addressBook(ctx)
-	if err != nil || len(book.bySource)+len(book.byPrefix) == 0 && !slices.ContainsFunc(v.news, isRespelt) {
-		return err
-	}
-	known, records, moved := finder{roster: v.from, listed: true}, recordReader{roster: v.from}, false
-	var copies []inventory.Row
-	for i := range v.news {
-		r := &v.news[i]
-		if !r.HasDatedSignal() {
-			continue
-		}
-		ids, err := book.rowsOf(&known, r.ID)
-		if err != nil {
-			return err
-		}
-		if r.IsDatedSignal() {
-			was := r.ID
-			if err := v.address(r, ids, book.around(r.ID), &records); err != nil {
-				return err
-			}
-			moved = moved || r.ID != was
-		}
-		for _, id := range ids {
-			if id == r.ID {
-				continue
-			}
-			if seen := r.SignalFor(id); !v.retracts(r) || records.canRetract(id, &seen) {
-				copies = append(copies, seen)
-			}
-		}
-	}
-	if moved || len(copies) > 0 {
-		v.news = append(v.news, copies...)
-		slices.SortStableFunc(v.news, inventory.Compare)
-	}
-	return records.err
-}
-
 func isRespelt(r inventory.Row) bool { return PlainID(r.ID) != r.ID }
-
-// address gives a signal's row the id of the one resolver that takes all its fields, such as the users. It refuses one
-// that fits two prefixes. A retraction goes to the prefix if the signal went there before its address had a row.
-func (v *reviser) address(r *inventory.Row, own, prefixes []string, records *recordReader) error {
-	if len(own) > 0 && !slices.Contains(own, r.ID) {
-		name := NameOf(r.ID)
-		r.ID = own[max(slices.IndexFunc(own, func(id string) bool { return NameOf(id) == name }), 0)]
-	}
-	switch {
-	case len(prefixes) == 0 || r.Given&(1<<value.Users) != 0: // A prefix keeps its users.
-	case len(own) == 0 && len(prefixes) > 1:
-		return fault.BadInputf("the signal of %s fits both %s and %s", input.Quote(r.ID), input.Quote(prefixes[0]),
-			input.Quote(prefixes[1])).
-			At(v.files[r.File], int(r.Line)).WithFix("give it the id of the resolver that sent it")
-	case len(own) == 0:
-		r.ID = prefixes[0]
-	case v.retracts(r) && !records.canRetract(r.ID, r):
-		if i := slices.IndexFunc(prefixes, func(id string) bool { return records.canRetract(id, r) }); i >= 0 {
-			r.ID = prefixes[i]
-		}
-	}
-	return nil
-}
-
-// shareSignals gives the resolvers of one source each other's signals, which an earlier release may have kept apart.
-func (r *Roster) shareSignals(ctx context.Context, carried map[string]facts.Set) error {
-	book, err := r.addressBook(ctx)
-	if err != nil {
-		return err
-	}
-	known := finder{roster: r, listed: true}
-	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
-		ids, err := book.rowsOf(&known, source)
-		if err != nil {
-			return err
-		}
-		var all facts.Set
-		for _, id := range ids {
-			all = all.WithSignalsOf(carried[id])
-		}
-		for i := 0; i < len(ids) && len(all) > 0; i++ {
-			carried[ids[i]] = carried[ids[i]].WithSignalsOf(all)
-		}
-	}
-	return nil
-}
 
 // checkSources refuses a signal's row if another file has its source under another id, which would not hear of it.
 // It also refuses a new id that cannot be read. The rows are sorted.
@@ -250,38 +102,6 @@ func (r *reader) checkSources(rows []inventory.Row) error {
 	return nil
 }
 
-// A recordReader keeps a chunk open for as long as it is asked about ids in order.
-type recordReader struct {
-	roster *Roster
-	part   *part
-	chunk  int
-	id     string
-	record facts.Record
-	err    error
-}
-
-// canRetract reports whether the resolver with an id has, or had, the facts of a row.
-func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
-	chunk := c.roster.chunkWith(id)
-	if chunk < 0 || c.err != nil {
-		return false
-	}
-	if c.part == nil || chunk != c.chunk || id < c.id {
-		c.part, c.err = c.roster.openWithColumns(c.roster.manifest.Inventory, chunk)
-		if c.err != nil {
-			return false
-		}
-	}
-	if id != c.id {
-		c.record = c.part.record(id)
-	}
-	c.chunk, c.id = chunk, id
-	given := facts.Row{Partial: true}
-	r.Fill(&given)
-	_, refusal := c.roster.world.Retract(c.record, &given)
-	return refusal == nil
-}
-
 // checkSpellings refuses a newcomer that cannot be read, or is a known resolver in another spelling.
 // One that is carried over is no newcomer, even if its release knew fewer spellings.
 func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
@@ -310,7 +130,7 @@ func (r *Roster) respelled(ctx context.Context, ids []string) (id, spelling stri
 	if len(ids) == 0 {
 		return "", "", nil
 	}
-	book, err := r.addressBook(ctx)
+	book, err := r.addressBook(ctx, nil)
 	known := finder{roster: r, listed: true}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		var rows []string

@@ -8,6 +8,8 @@ Found by: testers' cases on the real program (port-hides-signal, prefix-spelling
 
 **Fix.** `population.NameOf` is the one parser. It gives a source (what the root sees), a label (port, interface or program) and a network's length. A signal goes whole to the row with its name, and its keys alone go to every other row of that source, also when it comes in traffic, is retracted or is carried over. An id that begins like an address and cannot be read is refused where it enters. A log keeps its sources in plain form. A file loses only a known extension.
 
+**What failed.** The first fix made each copy a full observation. A tester then had one resolver's sound signal give the new key to its neighbour with a fixed anchor (fixg-twins-signal-clears-a-failure). Now a signal that may be another's counts only against a row (`World.Against`): it gives no key that the row was not seen with otherwise. The same tester found that a row which came after its source's signal never heard of it (fixg-newcomer-misses-earlier-signal), and that `watch` weighed a jump by any one of the rows (fixg-small-twin-takes-the-jump). A newcomer now gets the earlier signals, and a jump has the users of all.
+
 **Not taken.**
 
 - Storing ids in plain form: they seed the draws, so every verdict of an old record could move.
@@ -18,4 +20,4 @@ Found by: testers' cases on the real program (port-hides-signal, prefix-spelling
 
 **Tests.** `internal/population/name_test.go`, `internal/importer/ids_test.go` and the script `verdicts`. The test that a plain form is its own plain form found three faults in the new parser.
 
-**Cost.** An update with signals lists every id once, even if it has no stranger. Ids such as `192.0.2.1-a` can no longer be registered, though a run that has one keeps it.
+**Cost.** Where resolvers share an address, only their files or a signal under the full id can show a new key. An update with signals lists every id once, even if it has no stranger. Ids such as `192.0.2.1-a` can no longer be registered, though a run that has one keeps it.

@@ -1,22 +1,64 @@
 package facts
 
-import "halvard.example/rollcall/internal/population/value"
+import (
+	"slices"
 
-// SignalIn returns as much of a dated signal's row as holds for every resolver at its address: the keys that were seen.
-func SignalIn(row *value.Row) (seen value.Row) {
-	for _, field := range [...]int{value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore} {
-		seen[field] = row[field]
-	}
-	seen[value.Source], seen[value.Updates] = signalSource, opaque
-	return seen
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// Signals returns the keys that were signalled, with their dates.
+func (s Set) Signals() Set {
+	return slices.DeleteFunc(slices.Clone(s), func(f Fact) bool { return !f.isSignal() || f.Retracted })
 }
 
-// WithSignalsOf returns the set with the signals that another resolver at its address has.
-func (s Set) WithSignalsOf(other Set) Set {
-	for _, f := range other {
-		if f.isSignal() && !f.Retracted {
-			s = s.With(f)
+// SignalsIn returns those of one row.
+func (w *World) SignalsIn(row *Row) Set { return Set(w.read(nil, row)).Signals() }
+
+// IsOnlySignals reports whether nothing else has spoken of a resolver.
+func (r Record) IsOnlySignals() bool {
+	return r.Registered == nil &&
+		!slices.ContainsFunc(r.Facts, func(f Fact) bool { return f.Source != Signal && !f.isTimeless() })
+}
+
+// Against returns what counts against a resolver of some signals that another at its address may have sent. They give
+// it no key that it was not seen with otherwise, and take away no stolen one. But one that follows RFC 5011 may have
+// learned the keys that come with a lack.
+func (w *World) Against(record Record, signals Set) (heard Set) {
+	record.Facts = slices.DeleteFunc(slices.Clone(record.Facts), func(f Fact) bool { return f.isSignal() })
+	var row value.Row
+	if record.Exists() {
+		row = w.Derive(record).Row
+	}
+	own := w.newLook(event{}, row[value.Anchors], row[value.Learned]).trusted
+	for _, f := range signals {
+		held, _ := w.anchors(f.Value)
+		switch {
+		case w.ofPlan(held)&^own == 0:
+		case w.newerThan(held, f.Dates.Last()) == 0:
+			continue
+		case row[value.Updates] != "" && row[value.Updates] != automatic:
+			held &= own
+		}
+		if w.ofPlan(held) != 0 {
+			held |= own & w.plan.Stolen
+		}
+		f.Value = w.asAnchors(w.orOther(held))
+		heard = heard.With(f)
+	}
+	return heard
+}
+
+// SignalRows returns a row for each day of each of some signals.
+func (w *World) SignalRows(signals Set) (rows []value.Row) {
+	for _, f := range signals {
+		for _, days := range f.Dates.appendRuns(nil) {
+			for at := days.first; at <= days.last; at += day {
+				rows = append(rows, value.Row{
+					value.Source: signalSource, value.Updates: opaque,
+					value.Anchors: f.Value, value.ObservedAt: value.Number(value.OpDate, at),
+				})
+			}
 		}
 	}
-	return s
+	return rows
 }

@@ -88,16 +88,14 @@ func (r *Row) HasDatedSignal() bool {
 		facts.IsSignal(value.RowOf(r.Cells)[value.Source])
 }
 
-// SignalFor returns what such a row shows of another resolver at its address.
-func (r *Row) SignalFor(id string) Row {
-	seen := facts.SignalIn(new(value.RowOf(r.Cells)))
-	row := Row{ID: id, Group: facts.SignalGroup, Cells: seen.Encode(), Origin: r.Origin}
-	for f, stored := range seen {
+// SetCells replaces the row's fields.
+func (r *Row) SetCells(cells *value.Row) {
+	r.Cells, r.Given = cells.Encode(), r.Given&facts.GroupBit
+	for f, stored := range cells {
 		if stored != "" {
-			row.Given |= 1 << f
+			r.Given |= 1 << f
 		}
 	}
-	return row
 }
 
 // IsDatedSignal reports whether the row has a date, and no other source than a key-tag signal.

@@ -1,0 +1,312 @@
+package population
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/inventory"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// An addressBook lists, in order, the ids that a source's plain name is not enough to find.
+type addressBook struct {
+	bySource map[string][]string
+	byPrefix map[netip.Prefix][]string
+	// newcomers has the first row of each id that an update adds, other than by a signal.
+	newcomers map[string]inventory.Row
+	// within has the roster's addresses in each prefix that is a newcomer.
+	within map[netip.Prefix][]string
+}
+
+func (r *Roster) addressBook(ctx context.Context, newcomers map[string]inventory.Row) (addressBook, error) {
+	book := addressBook{map[string][]string{}, map[netip.Prefix][]string{}, newcomers, map[netip.Prefix][]string{}}
+	var mutex sync.Mutex
+	add := func(id string) {
+		source, prefix := PlainID(id), PrefixIn(id)
+		if source == id && !prefix.IsValid() {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if source != id {
+			book.bySource[source] = append(book.bySource[source], id)
+		}
+		if prefix.IsValid() {
+			book.byPrefix[prefix] = append(book.byPrefix[prefix], id)
+		}
+	}
+	for id := range newcomers {
+		add(id)
+	}
+	newPrefixes := addressBook{byPrefix: maps.Clone(book.byPrefix)}
+	err := r.eachID(ctx, func(_ *Shard, _ int, text []byte) {
+		id := string(text)
+		add(id)
+		if ids := newPrefixes.around(id); len(ids) > 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			book.within[PrefixIn(ids[0])] = append(book.within[PrefixIn(ids[0])], id)
+		}
+	})
+	for _, ids := range slices.Concat(slices.Collect(maps.Values(book.bySource)),
+		slices.Collect(maps.Values(book.byPrefix)), slices.Collect(maps.Values(book.within))) {
+		slices.Sort(ids)
+	}
+	return book, err
+}
+
+// rowsOf returns the ids of all the resolvers that an id's source is.
+func (b addressBook) rowsOf(known *finder, id string) ([]string, error) {
+	source := PlainID(id)
+	_, found, err := known.find(source)
+	if _, isNew := b.newcomers[source]; found || isNew {
+		return append([]string{source}, b.bySource[source]...), err
+	}
+	return b.bySource[source], err
+}
+
+// around returns the ids of the prefix within which an id's address lies.
+func (b addressBook) around(id string) []string {
+	if len(b.byPrefix) == 0 {
+		return nil
+	}
+	address, err := netip.ParseAddr(PlainID(id))
+	if err != nil {
+		return nil
+	}
+	return b.byPrefix[PrefixOf(address)]
+}
+
+// areOne reports whether some ids are all spellings of one.
+func areOne(ids []string) bool {
+	return !slices.ContainsFunc(ids, func(id string) bool { return NameOf(id) != NameOf(ids[0]) })
+}
+
+// A signalMatcher hands signals to the resolvers that their source may be.
+type signalMatcher struct {
+	*reviser
+	addressBook
+	known   finder
+	records recordReader
+	copies  []inventory.Row
+}
+
+// matchSignals hands each dated signal to all the resolvers of its source, or else to its prefix. A new resolver
+// gets those that its source already has. If a signal may be another's, only its bad news counts.
+func (v *reviser) matchSignals(ctx context.Context) (err error) {
+	if v.carried != nil {
+		return nil
+	}
+	m := &signalMatcher{reviser: v, known: finder{roster: v.from, listed: true}, records: recordReader{roster: v.from}}
+	newcomers, hasSignals := map[string]inventory.Row{}, false
+	for _, r := range v.news {
+		switch {
+		case r.HasDatedSignal():
+			hasSignals = true
+		case !v.retracts(&r) && !facts.IsSignal(value.RowOf(r.Cells)[value.Source]) && newcomers[r.ID].ID == "":
+			if _, found, err := m.known.find(r.ID); err != nil {
+				return err
+			} else if !found {
+				newcomers[r.ID] = r
+			}
+		}
+	}
+	if !hasSignals && len(newcomers) == 0 {
+		return nil
+	}
+	m.addressBook, err = v.from.addressBook(ctx, newcomers)
+	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 && !slices.ContainsFunc(v.news, isRespelt) {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(newcomers)) {
+		if err := m.catchUp(new(newcomers[id])); err != nil {
+			return err
+		}
+	}
+	for i := range v.news {
+		if r := &v.news[i]; r.HasDatedSignal() {
+			if err := m.handOut(r); err != nil {
+				return err
+			}
+		}
+	}
+	if v.adding && len(m.copies) > 0 {
+		r := m.copies[0]
+		return fault.BadInputf("%s shares its source's signals with another row", input.Quote(r.ID)).
+			At(v.files[r.File], int(r.Line)).WithFix("send this file with --update")
+	}
+	v.news = append(v.news, m.copies...)
+	if !slices.IsSortedFunc(v.news, inventory.Compare) {
+		slices.SortStableFunc(v.news, inventory.Compare)
+	}
+	return m.records.err
+}
+
+func (m *signalMatcher) handOut(r *inventory.Row) error {
+	ids, err := m.rowsOf(&m.known, r.ID)
+	if err != nil {
+		return err
+	}
+	sender := NameOf(r.ID)
+	if r.IsDatedSignal() {
+		err = m.address(r, ids, m.around(r.ID))
+	}
+	if len(ids) == 0 || len(ids) == 1 && ids[0] == r.ID {
+		return err
+	}
+	var given facts.Row
+	r.Fill(&given)
+	signals, isOne := m.from.world.SignalsIn(&given), areOne(ids)
+	for _, id := range ids {
+		isOwn := isOne || sender.label != "" && NameOf(id) == sender
+		switch {
+		case id == r.ID && (isOwn || m.retracts(r) && m.records.canRetract(id, r)):
+		case isOwn:
+			m.copy(r, id, signals)
+		default:
+			m.copy(r, id, m.from.world.Against(m.recordOf(id), signals))
+			if id == r.ID {
+				given.Row[value.Anchors], given.Row[value.Learned], given.Row[value.SeenBefore] = "", "", ""
+				r.SetCells(&given.Row)
+			}
+		}
+	}
+	return err
+}
+
+// catchUp gives a newcomer the signals of its source's other rows, and a prefix those of the strangers in it.
+func (m *signalMatcher) catchUp(r *inventory.Row) error {
+	ids, err := m.rowsOf(&m.known, r.ID)
+	strangers := slices.DeleteFunc(slices.Clone(m.within[PrefixIn(r.ID)]), func(id string) bool {
+		return !m.records.record(id).IsOnlySignals()
+	})
+	for _, id := range slices.Concat(ids, strangers) {
+		if id == r.ID {
+			continue
+		}
+		if signals := m.records.record(id).Facts.Signals(); len(signals) > 0 {
+			m.copy(r, r.ID, m.from.world.Against(m.recordOf(r.ID), signals))
+		}
+	}
+	return err
+}
+
+// recordOf also has one for a newcomer.
+func (m *signalMatcher) recordOf(id string) facts.Record {
+	if r, isNew := m.newcomers[id]; isNew {
+		record := facts.Record{Registered: new(facts.Row)}
+		r.Fill(record.Registered)
+		return record
+	}
+	return m.records.record(id)
+}
+
+// copy adds rows with some signals, as if they stood where another does, but after a newcomer's own.
+func (m *signalMatcher) copy(like *inventory.Row, id string, signals facts.Set) {
+	origin := like.Origin
+	if first, isNew := m.newcomers[id]; isNew && !m.retracts(like) {
+		origin = first.Origin
+	}
+	for _, cells := range m.from.world.SignalRows(signals) {
+		row := inventory.Row{ID: id, Group: facts.SignalGroup, Origin: origin}
+		row.SetCells(&cells)
+		if !m.retracts(like) || m.records.canRetract(id, &row) {
+			m.copies = append(m.copies, row)
+		}
+	}
+}
+
+// address gives a signal's row the id of the one resolver that takes all its fields, such as the users. It refuses one
+// that fits two prefixes. A retraction goes to the prefix if the signal went there before its address had a row.
+func (m *signalMatcher) address(r *inventory.Row, own, prefixes []string) error {
+	if len(own) > 0 && !slices.Contains(own, r.ID) {
+		name := NameOf(r.ID)
+		r.ID = own[max(slices.IndexFunc(own, func(id string) bool { return NameOf(id) == name }), 0)]
+	}
+	switch {
+	case len(prefixes) == 0 || r.Given&(1<<value.Users) != 0: // A prefix keeps its users.
+	case len(own) == 0 && len(prefixes) > 1:
+		return fault.BadInputf("the signal of %s fits both %s and %s", input.Quote(r.ID), input.Quote(prefixes[0]),
+			input.Quote(prefixes[1])).
+			At(m.files[r.File], int(r.Line)).WithFix("give it the id of the resolver that sent it")
+	case len(own) == 0:
+		r.ID = prefixes[0]
+	case m.retracts(r) && !m.records.canRetract(r.ID, r):
+		if i := slices.IndexFunc(prefixes, func(id string) bool { return m.records.canRetract(id, r) }); i >= 0 {
+			r.ID = prefixes[i]
+		}
+	}
+	return nil
+}
+
+// shareSignals gives the resolvers of one source each other's signals, which an earlier release may have kept apart.
+func (r *Roster) shareSignals(ctx context.Context, carried map[string]facts.Set) error {
+	book, err := r.addressBook(ctx, nil)
+	if err != nil {
+		return err
+	}
+	known, records := finder{roster: r, listed: true}, recordReader{roster: r}
+	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
+		ids, err := book.rowsOf(&known, source)
+		if err != nil {
+			return err
+		}
+		signals := make([]facts.Set, len(ids))
+		for i, id := range ids {
+			signals[i] = carried[id].Signals()
+		}
+		for i, id := range ids {
+			others := slices.Concat(slices.Concat(signals[:i], signals[i+1:])...)
+			if len(others) > 0 && !areOne(ids) {
+				others = r.world.Against(records.record(id), others)
+			}
+			for _, f := range others {
+				carried[id] = carried[id].With(f)
+			}
+		}
+	}
+	return records.err
+}
+
+// A recordReader keeps a chunk open for as long as it is asked about ids in order.
+type recordReader struct {
+	roster *Roster
+	part   *part
+	chunk  int
+	id     string
+	last   facts.Record
+	err    error
+}
+
+// record is empty for a stranger, and lasts until the next call.
+func (c *recordReader) record(id string) facts.Record {
+	chunk := c.roster.chunkWith(id)
+	if chunk < 0 || c.err != nil {
+		return facts.Record{}
+	}
+	if c.part == nil || chunk != c.chunk || id < c.id {
+		c.part, c.err = c.roster.openWithColumns(c.roster.manifest.Inventory, chunk)
+		if c.err != nil {
+			return facts.Record{}
+		}
+	}
+	if id != c.id {
+		c.last = c.part.record(id)
+	}
+	c.chunk, c.id = chunk, id
+	return c.last
+}
+
+// canRetract reports whether the resolver with an id has, or had, the facts of a row.
+func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
+	given := facts.Row{Partial: true}
+	r.Fill(&given)
+	_, refusal := c.roster.world.Retract(c.record(id), &given)
+	return refusal == nil
+}
