@@ -188,3 +188,12 @@ func TestOneServersCapturesAreNoNewsOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpHasTheUsersOfEveryRowOfItsSource(t *testing.T) {
+	f := fixtureOf(t, "id,owner,users,upstream\n127.0.2.11,Campus,9000,\n127.0.2.12,Bank,950,127.0.2.12/unbound\n"+
+		"127.0.2.12/unbound,Bank,0,\n127.0.2.12:5353,Bank,1,\n", netip.IPv6Loopback())
+	f.Traffic = &traffic.Folder{Path: t.TempDir(), Ports: []uint16{capture.Port}}
+	f.capture("first", day, 2*day, map[string]int64{campus: 60, bank: day})
+	f.capture("second", 3*day, hour, map[string]int64{campus: 60, bank: 60})
+	checkJumps(t, f.expect(t, " jump: "), bank+" Bank 951")
+}
