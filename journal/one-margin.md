@@ -12,7 +12,7 @@
 
 **What follows from it.** Since the margin weighs users, newcomers and the end by itself, an amendment that mixes them with new dates or newer evidence need not be a turn. Nor need one that is sent while reports are awaited.
 
-**Counts from captures.** One that replaces another adds no users and loses none. Newcomers' counts do count as added, less what the others lose to them. Counting those only at their latest would let a capture of other sources pad the total.
+**Counts from captures.** One that replaces another is no fall, and a stated count that one replaces is kept. The total counts whatever its source. The first version left assumed counts out of the total too. A tester then turned a `no-go` into a `go` without a reason, by importing the same capture with a larger `--users`, and lost a stated count behind two captures.
 
 **Luck.** A coordinator replays whoever exceeds the gate's margin at their most users, unless the report has replayed them with as many. It holds each against a population in which nobody else fails and whose limit is that margin. So the peak is scaled with it, and is too kind where the peak is what leaves the margin thin. Clients are not replayed as witnesses, and nor is the drift of many. Objecting without a replay was rejected, since a growing healthy record nearly always has a resolver between the two margins.
 

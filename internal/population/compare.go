@@ -180,7 +180,7 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 
 func (d *Difference) noteLeaver(s *Shard, i int, room *Resolver) {
 	id, users := s.AppendID(nil, i), s.Users(i)
-	d.noteUsers(id, users, 0)
+	d.noteUsers(id, users, 0, users > 0)
 	d.TakenBack = d.TakenBack || s.datedAt(i, room) != keyset.Always
 	d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
 }
@@ -195,10 +195,8 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 		id := string(is.AppendID(nil, j))
 		d.Caches = d.Caches || was.roster.isCache(id) || is.roster.isCache(id)
 	}
-	if differing&(1<<value.Users) != 0 && was.isCountedByVolume() && is.isCountedByVolume() {
-		d.recounted += is.Users(j) - was.Users(i)
-	} else if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
-		d.noteUsers(was.AppendID(make([]byte, 0, 64), i), was.Users(i), is.Users(j))
+	if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
+		d.noteRecount(was, i, is, j)
 	}
 	d.TakenBack = d.TakenBack || is.settingsAt(j) < was.settingsAt(i) && is.datedAt(j, room) < was.settingsAt(i)
 	if differing == 0 && was.stated(i) == is.stated(j) {

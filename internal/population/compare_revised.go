@@ -88,7 +88,7 @@ func (d *Difference) compareExcerpts(before, after *Shard) {
 			d.noteLeaver(before, i, &room)
 			i++
 		case i == was.Len() || was.table.ids[i] > is.table.ids[j]:
-			d.noteNewcomer(is, j, &room)
+			d.noteNewcomer(after, j, &room)
 			d.Caches = d.Caches || after.roster.isCache(is.table.ids[j])
 			j++
 		default:

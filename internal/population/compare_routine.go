@@ -62,13 +62,12 @@ func (d *Difference) noteNewcomers(ctx context.Context, earlier, later *Roster) 
 		}
 		indexes, err := earlier.Match(s)
 		var room Resolver
-		reader := newCellReader(s)
 		for i := 0; err == nil && i < len(indexes); i++ {
 			if indexes[i] != None {
 				continue
 			}
 			part, id := &parts[number], string(s.AppendID(nil, i))
-			part.noteNewcomer(reader, i, &room)
+			part.noteNewcomer(s, i, &room)
 			part.Caches = part.Caches || later.isCache(id)
 			if s.table == nil { // Only rows are listed as caches.
 				var named map[string]bool

@@ -15,14 +15,12 @@ type Stakes struct {
 	// LastInstall is the latest new install that its resolver's own evidence does not follow, and LastSeenInstall
 	// the latest that it does. Each is zero if there is none after the plan's start.
 	LastInstall, LastSeenInstall int64
-	// Falls lists the resolvers that leave or lose users, with the users that they had. ReadFalls reads any run of
+	// Falls lists the resolvers that leave, or may lose users, with the users that they had. ReadFalls reads any run of
 	// these pieces.
 	Falls [][]byte
 
 	unpacked []byte
-	// stated is by how much the users have grown, apart from the counts that an importer assumed from captures.
-	// Of those, recounted is the growth among resolvers that had such a count before, and captured is the newcomers'.
-	stated, recounted, captured int64
+	gained   int64
 }
 
 // MayDifferBySeed reports whether another seed may draw other Stakes.
@@ -34,30 +32,36 @@ func (k *Stakes) add(part Stakes) {
 	k.LastInstall = max(k.LastInstall, part.LastInstall)
 	k.LastSeenInstall = max(k.LastSeenInstall, part.LastSeenInstall)
 	k.Falls = append(k.Falls, part.Falls...)
-	k.stated, k.recounted, k.captured = k.stated+part.stated, k.recounted+part.recounted, k.captured+part.captured
+	k.gained += part.gained
 }
 
-// Gained returns how many users the later population has added, which may be negative. Those assumed from captures
-// count only at their latest, so another such count adds none, and nor do newcomers who take over what others lose.
-func (k *Stakes) Gained() int64 { return k.stated + max(k.captured+min(k.recounted, 0), 0) }
+// Gained returns how many users the later population has added, which may be negative.
+func (k *Stakes) Gained() int64 { return k.gained }
 
 func (r *cellReader) isCountedByVolume() bool {
 	return facts.AssumedIn(&r.cells)&facts.AssumedVolume != 0
 }
 
-// noteNewcomer takes the i-th resolver of a reader.
-func (k *Stakes) noteNewcomer(r *cellReader, i int, room *Resolver) {
-	k.noteInstalls(r.Shard, i, installSet{}, room)
-	if r.seek(i); r.isCountedByVolume() {
-		k.captured += r.Users(i)
-	} else {
-		k.stated += r.Users(i)
-	}
+// noteNewcomer takes the i-th resolver of a shard.
+func (k *Stakes) noteNewcomer(s *Shard, i int, room *Resolver) {
+	k.noteInstalls(s, i, installSet{}, room)
+	k.gained += s.Users(i)
 }
 
-func (k *Stakes) noteUsers(id []byte, had, has int64) {
-	k.stated += has - had
-	if has < had {
+// noteRecount takes a resolver at which two readers stand. A share that an importer assumed from captures counts only
+// at its latest. So a stated count that one replaces is kept, since no later fall would have it.
+func (k *Stakes) noteRecount(was *cellReader, i int, is *cellReader, j int) {
+	had, has := was.Users(i), is.Users(j)
+	falls := has < had
+	if is.isCountedByVolume() {
+		falls = !was.isCountedByVolume() && had > 0
+	}
+	k.noteUsers(was.AppendID(make([]byte, 0, 64), i), had, has, falls)
+}
+
+func (k *Stakes) noteUsers(id []byte, had, has int64, falls bool) {
+	k.gained += has - had
+	if falls {
 		k.unpacked = append(binary.AppendUvarint(k.unpacked, uint64(len(id))), id...)
 		k.unpacked = binary.AppendUvarint(k.unpacked, uint64(had))
 	}

@@ -24,6 +24,7 @@ func TestAMixedAmendmentIsJudgedByItsParts(t *testing.T) {
 		{"a stricter limit", "users_failing: 2%|users_failing: 1%", sound, ""},
 		{"a newcomer that the go needs", "", "isp,,,K1 K2,50d\nnew,5000,,,\n", "amendments added 5,000 users"},
 		{"such a one from a capture", "", "isp,,,K1 K2,50d\nnew,5000,volume,,\n", "amendments added 5,000 users"},
+		{"a larger total for the same capture", "", "isp,5000,volume,,\n", "amendments added 4,030 users"},
 		{"a stated count that it needs", "at: 80d|at: 81d", "bank,10,,,\nisp,990,,,\n", "amendments took 20 users"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -175,6 +176,17 @@ func TestLostUsersCountIfTheyMayBeExposed(t *testing.T) {
 	must.Have(c.Step(t.Context(), performed("switch", 60)))
 	amendResolvers(t, c, text(fmt.Sprintf(groups, 10)))
 	if got := objections(t, c, c.Compute(t, "real")); !strings.Contains(got, "90 users from resolvers that may trust") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAStatedCountOutlastsThoseFromCaptures(t *testing.T) {
+	c := switched(t, inventory("id,users\nisp,950\nbank,50"))
+	for _, rows := range []string{"bank,60,volume,K1 K2,62d", "bank,5,volume,K1 K2,64d", "bank,,,K1,70d"} {
+		update := inventory("id,users,assumed,learned,observed_at\n" + rows)
+		must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: update}))
+	}
+	if got := objections(t, c, c.Compute(t, "real")); !strings.Contains(got, "amendments took 45 users") {
 		t.Errorf("got %q", got)
 	}
 }

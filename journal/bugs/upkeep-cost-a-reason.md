@@ -10,4 +10,4 @@ Found by: a tester who kept a rollover by the manual.
 
 **Test.** `TestAMixedAmendmentIsJudgedByItsParts`, `TestANewcomerThatIsSentWhileReportsAreAwaitedTurnsNothing` and `TestTwoYearsOfImportsLogsAndMovedDatesNeedNoReason`.
 
-**Cost.** None.
+**Cost.** The first fix opened the gate in two ways, which its tester found: see "Counts from captures" in that note, and `TestAStatedCountOutlastsThoseFromCaptures`.
