@@ -23,10 +23,12 @@ var (
 	edgeFrom  = flag.Uint64("edge-from", 0, "the first of them")
 )
 
-func eachEdgeCase(t *testing.T, test func(t *testing.T, c populationtest.Case, seed uint64)) {
+func eachEdgeCase(t *testing.T, test func(t *testing.T, c populationtest.Case, seed uint64), seeds ...uint64) {
 	testsize.Long(t)
 	for i := range *edgeCases {
-		seed := *edgeFrom + i
+		seeds = append(seeds, *edgeFrom+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := populationtest.Sized(seed, 4).OnEdge(seed)
@@ -115,7 +117,7 @@ func TestAPhaseIsTheSameWithoutAFutureAndWithAny(t *testing.T) {
 				calm.compareWith(t, amended, "it becomes\n"+string(must.Have(amended.YAML())))
 			}
 		}
-	})
+	}, 1054, 1060, 1134, 1148, 1169, 1240) // These have failed.
 }
 
 // A list says when each of its elements holds. Any other field would tell every phase of the whole plan.
