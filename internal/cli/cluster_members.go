@@ -78,7 +78,9 @@ func (a *app) addAnywhere(ctx context.Context, home *folder.Folder, role pki.Rol
 }
 
 // addPending makes an addition, which stays pending until its outcome is known.
-func addPending(ctx context.Context, home *folder.Folder, role pki.Role, add func(context.Context, members) error) error {
+func addPending(
+	ctx context.Context, home *folder.Folder, role pki.Role, add func(context.Context, members) error,
+) error {
 	err := withMembers(ctx, home, add)
 	if err == nil || fault.KindOf(err) == fault.Refused || fault.KindOf(err) == fault.BadInput {
 		return cmp.Or(err, home.SetPending(role, ""))

@@ -42,7 +42,8 @@ func writesFolder(cmd *cobra.Command, flag string) {
 func (a *app) checkOutputs(cmd *cobra.Command) (err error) {
 	force, _ := cmd.Flags().GetBool("force") // A command that writes nothing has no such flag.
 	a.output = output.Guard{
-		Command: cmd.CommandPath(), Force: force, Spare: successor{}.spare, IsData: isDataFolder, OnStdout: a.yieldStdout,
+		Command: cmd.CommandPath(), Force: force, Spare: successor{}.spare,
+		IsData: isDataFolder, OnStdout: a.yieldStdout,
 	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		path := flag.Value.String()

@@ -17,7 +17,8 @@ func TestADeletionOfAnyFormatFreesOnlyItsOwnRun(t *testing.T) {
 		ledger := func(began int64, commands ...journal.Command) *journal.Ledger {
 			l := journal.NewLedger()
 			for i, c := range commands {
-				c.Run, c.Format, c.At, c.RequestID = "trial", format, time.Unix(began, 0), fmt.Sprint(began, "-", i)
+				c.Run, c.Format = "trial", format
+				c.At, c.RequestID = time.Unix(began, 0), fmt.Sprint(began, "-", i)
 				if err := l.Apply(must.Have(json.Marshal(c))).(journal.Outcome).Err; err != nil {
 					t.Fatal(err)
 				}

@@ -50,8 +50,8 @@ func takeTurn(target string) (end func()) {
 	path := filepath.Join(filepath.Dir(target), draftPrefix+base32.StdEncoding.EncodeToString(sum[:])[:10])
 	for {
 		lock, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666) //nolint:gosec // It is empty.
-		if err != nil {                                                                 // The new file is whole, so it goes without a turn, as where there are no locks.
-			return func() {}
+		if err != nil {
+			return func() {} // It goes without a turn, as where there are no locks.
 		}
 		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX)
 		if isNamed(lock) {

@@ -38,7 +38,8 @@ func (f *Folder) NoteMissed(revoked []string) error {
 	sent := func(key string) bool { return f.has(revokingFile(key)) }
 	for _, name := range names {
 		keys, _ := f.keysOf(name)
-		if slices.ContainsFunc(keys, news) && !slices.ContainsFunc(keys, sent) && !slices.Contains(layout.Removed, name) {
+		missed := slices.ContainsFunc(keys, news) && !slices.ContainsFunc(keys, sent)
+		if missed && !slices.Contains(layout.Removed, name) {
 			err = cmp.Or(err, f.noteMissed(name))
 		}
 	}

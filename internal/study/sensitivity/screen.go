@@ -85,7 +85,8 @@ func (s *study) mayTurn(p part, varied []report.Phase) bool {
 	abs := func(n int64) int64 { return max(n, -n) }
 	isGo := s.Decision == report.Go
 	for i := s.past; i < len(varied); i++ {
-		whole, before, after := s.base.Phases[i], p.phases[i], varied[i]
+		whole := s.base.Phases[i]
+		before, after := p.phases[i], varied[i]
 		if whole.Limit == nil || before.Limit == nil || after.Limit == nil {
 			return false
 		}
@@ -115,7 +116,8 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	}
 	var mu sync.Mutex
 	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
-	moves, weights, turning := map[string]int64{}, map[string]int64{}, map[string]bool{}
+	moves, weights := map[string]int64{}, map[string]int64{}
+	turning := map[string]bool{}
 	screening := stage{0, "trying each group alone", runtime.GOMAXPROCS(0)}
 	err := s.each(ctx, screening, 2*len(assumptions), func(ctx context.Context, i int) error {
 		a := assumptions[i/2]
