@@ -2,5 +2,5 @@
 # Lints all Go code, tests included.
 set -euo pipefail
 
-nice go vet ./...
-nice go tool -modfile=tools/golangci-lint.mod golangci-lint run
+go vet ./...
+go tool -modfile=tools/golangci-lint.mod golangci-lint run

@@ -2,4 +2,4 @@
 # Model-checks the journal's start-up rule.
 set -euo pipefail
 
-nice internal/journal/replica/model/check.sh
+internal/journal/replica/model/check.sh

@@ -53,8 +53,8 @@ type Cluster struct {
 
 	// shares holds those of each phase by the inputs that gave them.
 	shares sync.Map
-	// following is set while Follow computes. A wait goes on for so long, as it does for a real coordinator.
-	following atomic.Bool
+	// computing counts the runs in hand. A wait goes on while there are any, as it does for a real coordinator.
+	computing atomic.Int32
 }
 
 // New returns a cluster without runs.
@@ -65,7 +65,7 @@ func New() *Cluster {
 }
 
 func (c *Cluster) survey(context.Context) (status service.Status) {
-	if c.following.Load() {
+	if c.computing.Load() > 0 {
 		status.Nodes = []service.Node{{Name: "coordinator-1", Role: "coordinator", Up: true, Computing: true}}
 	}
 	return status
@@ -90,9 +90,7 @@ func (c *Cluster) Follow(t testing.TB) {
 		for ctx := t.Context(); ctx.Err() == nil; changes, _ = c.Store.Changes(ctx, changes.Version) {
 			for _, run := range changes.Runs {
 				if run.Pending() {
-					c.following.Store(true)
 					_, _ = c.compute(ctx, run.Name) // A write that overtakes it is among the next changes.
-					c.following.Store(false)
 				}
 			}
 		}
@@ -100,6 +98,8 @@ func (c *Cluster) Follow(t testing.TB) {
 }
 
 func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error) {
+	c.computing.Add(1)
+	defer c.computing.Add(-1)
 	run, err := c.Store.Run(ctx, name)
 	if err != nil {
 		return run, err
