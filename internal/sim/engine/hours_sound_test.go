@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
@@ -73,10 +74,9 @@ func TestAGoStandsIfTheTimersOfAFleetDrift(t *testing.T) {
 
 // The same number of resolvers is too many if each takes more work, wherever that is done.
 func TestReplaysAreBoundedByTheirWork(t *testing.T) {
-	for gap, tooMuch := range map[string]bool{"20d": false, "4h": true} {
-		some := "{name: box, count: 20, software: bind, state: lost, anchors: [A, B], clock_offset: 400d, " +
-			"clock_set_after: 1m, restarts: [{mean_gap: " + gap + "}]}"
-		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%, except: [clock-error]}", some).Load(t)
+	for gap, tooMuch := range map[string]bool{"20d": false, "5m": true} {
+		some := "{name: box, count: 40, software: bind, restarts: [{mean_gap: " + gap + "}]}"
+		p, pop := soundRoot("48h", switchB, "80d", "limits: {users_failing: 0%}", some).Load(t)
 		var needed []int64
 		for _, threads := range []int{1, 3} {
 			phases, _, err := newJob(t, p, pop, 1).Run(t.Context(), engine.Options{Threads: threads})
@@ -87,6 +87,30 @@ func TestReplaysAreBoundedByTheirWork(t *testing.T) {
 		}
 		if needed[0] != needed[1] || needed[0] > 0 != tooMuch {
 			t.Errorf("with restarts every %s, the margins needed are %v", gap, needed)
+		}
+	}
+}
+
+// The bound decides a phase, so its count must be the same whatever comes later.
+func TestTheWorkOfReplaysGoesByNothingLater(t *testing.T) {
+	const limits = "limits: {users_failing: 0%, except: [bad-signatures]}\nsites: [{name: a}]"
+	const groups = `{name: away, count: 30, offline: [{at: {uniform: [90d, 99d]}, for: 1h}]},
+  {name: busy, count: 30, restarts: [{mean_gap: 30d}, {mean_gap: 40d}], offline: [{mean_gap: 20d, for: 2d}]},
+  {name: box, count: 30, software: dnsmasq, anchors: [A, B], upstream: busy}`
+	workWith := func(edit ...string) string {
+		c := soundRoot("48h", switchB, "80d", limits, groups)
+		c.Plan = strings.NewReplacer(edit...).Replace(c.Plan)
+		c.Inventory = "id,source,anchors,observed_at,tcp,edns,updates\nrow,traffic,A,0d,true,4096,automatic\n"
+		p, pop := c.Load(t)
+		return fmt.Sprint(must.Have(newJob(t, p, pop, 1).WorkOfReplays(t.Context()))[:2])
+	}
+	for _, edit := range [][]string{
+		{"end: 80d", "end: 200d"},
+		{"10d, zsk", "10d, faults: [{from: 75d, for: 3d, kind: bad-signatures}], zsk"},
+		{"{name: a}", "{name: a, changes: [{at: 75d, max_reply: 4096}]}"},
+	} {
+		if got, want := workWith(edit...), workWith(); got != want {
+			t.Errorf("with %s, the work is %s, and not %s", edit[1], got, want)
 		}
 	}
 }

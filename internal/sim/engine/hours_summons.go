@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"reflect"
@@ -20,6 +21,8 @@ type summons struct {
 	Claims []claim
 	// Caches holds the stakes of those that are at stake.
 	Caches map[int]int64
+	// Overload holds, for each claim, the events of the play up to its end, for each resolver.
+	Overload []int64
 }
 
 func (*summons) String() string { return "witnesses" }
@@ -34,6 +37,7 @@ type roll struct {
 	// Once any is too much, it and the lists are no longer kept up.
 	Work [64]int64
 
+	past past
 	// recent holds the last few kinds among the Replayed, since most resolvers are like their neighbours.
 	recent []kind
 }
@@ -80,11 +84,18 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	if err != nil {
 		return nil, err
 	}
-	rolls, s := newRolls(len(claims)), summons{claims, maps.Clone(r.cacheStakes)}
+	rolls, s := newRolls(len(claims)), summons{Claims: claims, Caches: maps.Clone(r.cacheStakes)}
 	if areSafe(claims, stakes[0].Users) {
 		return rolls, nil
 	}
 	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return areSafe(claims, users) })
+	for _, b := range claims {
+		var events int64
+		for _, played := range solved.Played[:b.Phase+1] {
+			events += played.events()
+		}
+		s.Overload = append(s.Overload, events/int64(r.Job.roster.Len()))
+	}
 	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, claims).with(&s, min(r.Job.Shards(), mostPositions)))
 	for _, part := range parts {
 		for k := range part {
@@ -95,50 +106,88 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 }
 
 func (s *summons) do(ctx context.Context, t *thread, position int) (any, error) {
-	rolls, m := newRolls(len(s.Claims)), t.job.newMeter(ctx, t.player.Scene)
+	j, rolls := t.job, newRolls(len(s.Claims))
+	for k, b := range s.Claims {
+		rolls[k].past = j.pastOf(b.Phase, s.Overload[k])
+	}
+	c := clerk{shardRecords{job: j, player: newPlayer(ctx, t.player.Scene)}, map[int]*called{}}
 	return rolls, t.eachShard(position, func(shard *population.Shard) (err error) {
 		for i := 0; i < shard.Len() && err == nil; i++ {
 			shard.Outline(i, &t.drawn)
 			index := shard.Index(i)
-			c := called{stake: stake{index, max(s.Caches[index], t.drawn.Users), s.Caches[index] > 0}, meter: m}
+			one := called{stake: stake{index, max(s.Caches[index], t.drawn.Users), s.Caches[index] > 0}}
 			for k := 0; k < len(rolls) && err == nil; k++ {
-				err = s.call(&c, &t.shardRecords, s.Claims[k], &rolls[k])
+				err = s.call(&c, &one, &t.drawn, s.Claims[k], &rolls[k])
 			}
 		}
 		return err
 	})
 }
 
-// called is what has been found out about one resolver, for any claim. Its other fields are filled in when needed.
+// called is what has been found out about one resolver, for any claim. All but its stake is filled in when needed.
 type called struct {
 	stake
-	meter  *meter
 	whole  *population.Resolver
-	own    *fortune
-	work   work
-	caches []int
+	own    fortune
+	failed []keyset.Span
+	above  []int
+	// work holds that of one replay of a cache alone, by the end of the phase.
+	work map[int64]int64
 }
 
-// call enters the resolver at hand, which is outlined, in a claim's roll if it belongs there.
-func (s *summons) call(c *called, records *shardRecords, b claim, roll *roll) error {
-	j, r := records.job, &records.drawn
-	grain := b.grain() << roll.doublings(j)
-	if c.Users >= grain {
-		if err := roll.replay(c, records, b); err != nil {
-			return err
-		}
-	}
-	if len(s.Caches) == 0 || !isWitness(r, grain) {
+// A clerk does that for one position, and remembers the caches.
+type clerk struct {
+	shardRecords
+	caches map[int]*called
+}
+
+func (c *clerk) lookUp(one *called) (err error) {
+	if one.whole != nil {
 		return nil
 	}
-	if c.caches == nil {
-		c.caches = append(j.cachesAbove(r), c.Index)
+	one.whole, one.work = new(population.Resolver), map[int64]int64{}
+	if err = c.job.drawStake(one.stake, one.whole); err == nil {
+		c.drawn = *one.whole
+		one.own, err = c.fortune()
+		one.failed, one.above = c.failed(), c.job.cachesAbove(one.whole)
 	}
-	for _, cache := range c.caches {
+	return err
+}
+
+// workOf returns that of one replay of a resolver that was looked up, with the caches above it.
+func (c *clerk) workOf(one *called, p past) (int64, error) {
+	sum := p.work(one.whole, one.failed)
+	for _, index := range one.above {
+		cache := cmp.Or(c.caches[index], &called{stake: stake{Index: index}})
+		c.caches[index] = cache
+		if err := c.lookUp(cache); err != nil {
+			return 0, err
+		}
+		if cache.work[p.end] == 0 {
+			cache.work[p.end] = p.work(cache.whole, cache.failed)
+		}
+		sum += cache.work[p.end]
+	}
+	return sum, nil
+}
+
+// call enters a resolver, of which r is the outline, in a claim's roll if it belongs there.
+func (s *summons) call(c *clerk, one *called, r *population.Resolver, b claim, roll *roll) (err error) {
+	grain := b.grain() << roll.doublings(c.job)
+	if one.Users >= grain {
+		err = roll.replay(c, one, b)
+	}
+	if err != nil || len(s.Caches) == 0 || !isWitness(r, grain) {
+		return err
+	}
+	work := int64(0)
+	for _, cache := range append(c.job.cachesAbove(r), one.Index) {
 		if s.Caches[cache] < grain {
 			continue
 		}
-		work, err := c.workBy(b.Phase)
+		if err = c.lookUp(one); err == nil && work == 0 {
+			work, err = c.workOf(one, roll.past)
+		}
 		if err != nil {
 			return err
 		}
@@ -148,34 +197,37 @@ func (s *summons) call(c *called, records *shardRecords, b claim, roll *roll) er
 		}
 		if grain == b.grain() {
 			roll.Stakes[cache] = stake{Index: cache, Users: s.Caches[cache], Shared: true}
-			roll.Witnesses[cache] = append(roll.Witnesses[cache], c.Index)
+			roll.Witnesses[cache] = append(roll.Witnesses[cache], one.Index)
 		}
 	}
 	return nil
 }
 
 // replay enters one for its own sake, unless a larger one of its kind is there.
-func (r *roll) replay(c *called, records *shardRecords, b claim) error {
+func (r *roll) replay(c *clerk, one *called, b claim) error {
 	const mostRecent = 16
-	is, err := c.kindBy(records, b.Phase)
+	err := c.lookUp(one)
 	if err != nil {
 		return err
 	}
+	is := kind{behaviours: upTo(one.whole, r.past.end)}
+	is.own.failing = keyset.Without(one.own.failing, []keyset.Span{{From: r.past.end, To: keyset.Never}})
+	if c.job.frames[b.Phase].LimitsExposure() {
+		is.own.stolen = one.own.stolen
+	}
 	i := slices.IndexFunc(r.recent, func(k kind) bool {
-		return !c.Shared && !k.largest.Shared && k.own.equals(is.own) && reflect.DeepEqual(k.behaviours, is.behaviours)
+		return !one.Shared && !k.largest.Shared && k.own.equals(is.own) && reflect.DeepEqual(k.behaviours, is.behaviours)
 	})
 	if i < 0 {
-		if is.work, err = c.workBy(b.Phase); err != nil {
-			return err
-		}
+		is.work, err = c.workOf(one, r.past)
 		r.recent = append(r.recent[max(len(r.recent)+1-mostRecent, 0):], is)
 		i = len(r.recent) - 1
 	}
 	k := &r.recent[i]
-	if c.Users <= k.largest.Users {
-		return nil
+	if err != nil || one.Users <= k.largest.Users {
+		return err
 	}
-	for n, grain := 0, b.grain(); grain <= c.Users; n, grain = n+1, 2*grain {
+	for n, grain := 0, b.grain(); grain <= one.Users; n, grain = n+1, 2*grain {
 		if grain > k.largest.Users {
 			r.Work[n] += k.work * hoursInAll
 		}
@@ -184,47 +236,6 @@ func (r *roll) replay(c *called, records *shardRecords, b claim) error {
 		delete(r.Replayed, k.largest.Index)
 		delete(r.Stakes, k.largest.Index)
 	}
-	k.largest, r.Replayed[c.Index], r.Stakes[c.Index] = c.stake, true, c.stake
+	k.largest, r.Replayed[one.Index], r.Stakes[one.Index] = one.stake, true, one.stake
 	return nil
-}
-
-func (c *called) draw() error {
-	if c.whole != nil {
-		return nil
-	}
-	c.whole = new(population.Resolver)
-	return c.meter.job.drawStake(c.stake, c.whole)
-}
-
-// workBy returns that of one of its replays, up to a phase's end.
-func (c *called) workBy(phase int) (_ int64, err error) {
-	if err = c.draw(); err == nil && c.work == nil {
-		c.work, err = c.meter.whole(c.whole)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return c.work[phase], nil
-}
-
-// kindBy returns its kind up to a phase's end, as yet without a member.
-func (c *called) kindBy(records *shardRecords, phase int) (kind, error) {
-	err := c.draw()
-	if err == nil && c.own == nil {
-		outlined := records.drawn
-		records.drawn, c.own = *c.whole, new(fortune)
-		*c.own, err = records.fortune()
-		records.drawn = outlined
-	}
-	if err != nil {
-		return kind{}, err
-	}
-	j := records.job
-	later := keyset.Span{From: j.root.Phases[phase].To, To: keyset.Never}
-	own := fortune{failing: keyset.Without(c.own.failing, []keyset.Span{later})}
-	if j.frames[phase].LimitsExposure() {
-		own.stolen = c.own.stolen
-	}
-	alike := retiming{change: func(b *population.Behaviour, _ draw.Key) { b.Users = 0 }}.of(*c.whole)
-	return kind{behaviours: alike.Behaviours, own: own}, nil
 }

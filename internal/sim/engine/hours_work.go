@@ -1,63 +1,87 @@
 package engine
 
 import (
-	"context"
+	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/fastforward"
-	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
-// mostWork is what the replays of one phase may take, going by a single replay of each.
+// The bound on the replays decides a phase, so it may go by nothing that happens later. The steps of a real play do,
+// since it looks ahead to skip. So work counts the events that a replay must simulate, from what the resolver and the
+// root do before the phase's end. Whatever this leaves out costs time, and clears nobody.
+
+// mostWork is what the replays of one phase may take. An event takes about half a microsecond.
 func (j *Job) mostWork() int64 {
 	const always, each = 20_000_000, 100
 	return always + each*int64(j.roster.Len())
 }
 
-// A work counts the seconds in which a play had something to simulate, up to the end of each phase.
-type work []int64
-
-// A meter finds that of single replays, on one thread.
-type meter struct {
-	shardRecords
-	counts work
-	// ofCaches holds that of each cache that it has met.
-	ofCaches map[int]work
+// A past is what the root has done by a phase's end.
+type past struct {
+	end, length int64
+	// events is what that costs any resolver, and fetches is about how often one asks.
+	events, fetches int64
 }
 
-func (j *Job) newMeter(ctx context.Context, like *fastforward.Scene) *meter {
-	m := &meter{ofCaches: map[int]work{}}
-	m.job, m.player = j, newPlayer(ctx, j.drifting(like))
-	// A resolver that is watched borrows nothing from others, so its work is the same wherever it is played.
-	m.player.Watch = func(now int64, _ *resolver.Resolver) { m.counts[j.root.PhaseAt(now)]++ }
-	m.twin.player.Watch = m.player.Watch
-	return m
-}
-
-// alone returns that of a resolver without the caches above it.
-func (m *meter) alone(r *population.Resolver) (work, error) {
-	const toBegin = 8
-	m.drawn, m.counts = hastened(*r), make(work, m.job.Phases())
-	err := m.play()
-	m.counts[0] += toBegin
-	for phase := 1; phase < len(m.counts); phase++ {
-		m.counts[phase] += m.counts[phase-1]
+// pastOf takes the events of the overload, for one resolver.
+func (j *Job) pastOf(phase int, overload int64) past {
+	const toBegin, eachChange, setsAnEvent = 6, 3, 4
+	w := j.root
+	p := past{end: w.Phases[phase].To, length: w.Phases[phase].To - w.Origin}
+	last := w.SetAt(p.end - 1)
+	p.events = toBegin + eachChange*int64(w.EraOf[last]) + int64(last)/setsAnEvent + overload
+	for i, until := last, p.end; i >= 0 && until > w.Origin; i, until = i-1, w.Sets[i].From {
+		p.fetches += 1 + 2*(until-max(w.Sets[i].From, w.Origin))/max(w.Sets[i].TTL, 1)
 	}
-	return m.counts, err
+	return p
 }
 
-// whole returns that of a resolver with them.
-func (m *meter) whole(r *population.Resolver) (work, error) {
-	sum, err := m.alone(r)
-	for _, index := range m.job.cachesAbove(r) {
-		if m.ofCaches[index] == nil && err == nil {
-			if r, err = m.job.roster.Cache(index); err == nil {
-				m.ofCaches[index], err = m.alone(r)
-			}
-		}
-		for phase, n := range m.ofCaches[index] {
-			sum[phase] += n
+// upTo returns a resolver's behaviours without what is drawn for a later time, and without its users.
+func upTo(r *population.Resolver, end int64) (past []population.Behaviour) {
+	cut := func(b *population.Behaviour) {
+		b.Users = 0
+		b.Outages = append([]keyset.Span(nil), keyset.Without(b.Outages, []keyset.Span{{From: end, To: keyset.Never}})...)
+		earlier, _ := slices.BinarySearch(b.Restarts.Times, end)
+		b.Restarts.Times = append([]int64(nil), b.Restarts.Times[:earlier]...)
+		isLater := func(i population.Install) bool { return i.At >= end && b.ObservedAt < end } // A look may show it.
+		b.Installs = append([]population.Install(nil), slices.DeleteFunc(slices.Clone(b.Installs), isLater)...)
+		isPromise := func(m population.Mended) bool { return !m.Fact && m.At >= end }
+		b.Mends = append([]population.Mended(nil), slices.DeleteFunc(b.Mends, isPromise)...)
+	}
+	for k := range r.Behaviours {
+		if b := &r.Behaviours[k]; !b.Echo.Contains(end - 1) {
+			past = append(past, *altered(b, cut))
 		}
 	}
-	return sum, err
+	return past
+}
+
+// work returns that of one replay of a resolver without its caches, given the failures of its own play.
+func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
+	const eachDate, eachFailure, eachLoss, restartsAnEvent = 2, 8, 2, 4
+	failures, _ := slices.BinarySearchFunc(failed, p.end, func(s keyset.Span, end int64) int { return int(s.From - end) })
+	for _, b := range upTo(r, p.end) {
+		restarts := int64(len(b.Restarts.Times))
+		if b.Restarts.MeanGap > 0 {
+			restarts += p.length / b.Restarts.MeanGap
+		}
+		for _, c := range b.Restarts.Cycles {
+			restarts += p.length / max(c.Every, 1)
+		}
+		dates := len(b.Outages) + len(b.Installs) + len(b.Mends) + len(b.SeenBefore)
+		sum += p.events*int64(max(len(b.Upstreams), 1)) + int64(eachDate*dates+eachFailure*failures) +
+			restarts/restartsAnEvent + eachLoss*draw.MulDiv(p.fetches, min(b.LossPPB, draw.Billion-b.LossPPB), draw.Billion)
+	}
+	return sum
+}
+
+// failed returns the times in which the resolver just played fails or is in doubt, of any cause.
+func (s *shardRecords) failed() (spans []keyset.Span) {
+	for k := range s.drawn.Behaviours {
+		spans = append(spans, verdict.Spans(s.accounts[k].Failures)...)
+	}
+	return keyset.Merge(spans)
 }
