@@ -9,7 +9,7 @@ The check of luck spared a large resolver its replays if the root looked steady 
 Only a replay clears a resolver.
 
 1. Everybody with more users than the margin is **replayed** 256 times for each retiming, and so are the witnesses of such caches. Of those who have the same behaviours and have fared the same, the largest stands for all.
-2. One watched play of each counts the seconds in which something was simulated, in each phase. That **prices** the replays before any is held. Over 20 million, and 100 more for each resolver, the phase is `undecided`. One pass prices every doubling of the margin too, so `margin_needed` is the first that fits.
+2. The replays are **priced** before any is held, by the events that they must simulate up to the phase's end: the root's changes, the resolver's dates, restarts, losses and failures, and its share of the overload. Over 20 million, and 100 more for each resolver, the phase is `undecided`. One pass prices every doubling of the margin too, so `margin_needed` is the first that fits.
 3. A `go` must also stand with everybody's timers **drifting**. Samples of 8 and then 32 for each margin's worth of users usually clear that. Otherwise everybody is played.
 
 A replay takes about 12 µs, and a resolver's 768 take 10 ms. A process remembers them, since seeds, amendments and a remedy's trials mostly repeat them.
@@ -34,7 +34,8 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 | Option | Result |
 |---|---|
 | Replays without the memory | The tests of `observe` took 268 processor seconds in place of 101, and those of the service 59 in place of 35. |
-| Meter the real replays | Most borrow edges from the shared automaton, so their steps depend on who was played before. A watched play borrows nothing. |
+| Meter the real replays | Most borrow edges from the shared automaton, so their steps depend on who was played before. |
+| Meter one watched play of each, which borrows nothing | Landed, and [undone](bugs/the-bound-on-replays-saw-the-future.md). Its steps depend on later phases. |
 | One round of replays with all caches retimed, before those of each cache | Not built. It would make a healthy mesh cost its size, and not the square of that. |
 
 ## Wrong guesses
@@ -45,5 +46,5 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 ## What it costs
 
 - A margin that leaves over about a thousand *different* resolvers at stake is `undecided`. So is a healthy mesh of a hundred caches in 25 tiers.
-- The price is counted in the fast path's events. A change that lets it skip more can turn a phase at the bound into a `go`, and so needs a new model.
+- The price is an estimate. Against the steps of a real play, eight in ten of 2,580 resolvers in plans with little time to spare were within a factor of two. In the nastiest random inputs one in a hundred took over 27 times its price, and the worst 550 times: those that fail for long with a wrong clock. Such a resolver can still make a check slow.
 - Only one drift is tried. A fleet that shifts by an hour and stays in step is not covered.

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -113,6 +116,22 @@ func TestTheWorkOfReplaysGoesByNothingLater(t *testing.T) {
 			t.Errorf("with %s, the work is %s, and not %s", edit[1], got, want)
 		}
 	}
+}
+
+func TestTheWorkOfReplaysIsTheSameWithAnyFuture(t *testing.T) {
+	eachEdgeCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
+		p, pop := c.Load(t)
+		r := rand.New(rand.NewPCG(seed, 61))
+		step := r.IntN(len(p.Steps))
+		p = withoutFuture(p, p.Steps[step].At)
+		p.Limits = cmp.Or(p.Limits, &plan.Limits{})
+		want := must.Have(newJob(t, p, pop, seed).WorkOfReplays(t.Context()))[:step+1]
+		if later := withEveryFuture(p, step, r); pop.Check(later) == nil {
+			if got := must.Have(newJob(t, later, pop, seed).WorkOfReplays(t.Context()))[:step+1]; !slices.Equal(got, want) {
+				t.Errorf("the work is %v, and not %v, in\n%s", got, want, must.Have(later.YAML()))
+			}
+		}
+	})
 }
 
 // 4^14 paths lead from one client to the cache at the top, which wraps a sum over them around to zero.
