@@ -75,7 +75,7 @@ func TestSitesThatArriveOrChangeEqualThePlainSchedulers(t *testing.T) {
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
 	counted := must.Have(job.Census(t.Context(), engine.Options{}))
-	terms, from := counted.Terms, counted.Terms.AmpleUntil
+	terms, from := counted.Terms, counted.AmpleUntil
 	if from > job.Timeline().Origin &&
 		must.Have(reference.IsStrainedBefore(t.Context(), job.Timeline(), job.Roster(), from)) {
 		t.Fatalf("no lottery is held before second %d, but a site is full earlier", from)

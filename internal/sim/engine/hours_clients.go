@@ -65,7 +65,8 @@ func (rp *replayer) harmBelow(ctx context.Context, t retry) ([]judge.Tally, erro
 				is.drawn = rp.in(t)
 			}
 			var own, worse fortune
-			if worse, err = is.fortune(); err != nil || len(worse.failing) == 0 && worse.stolen == 0 {
+			worse, err = is.fortune()
+			if err != nil || len(worse.failing) == 0 && worse.stolen == 0 {
 				continue
 			}
 			own, err = was.fortune()

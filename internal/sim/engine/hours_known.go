@@ -37,7 +37,8 @@ func (rp *replayer) firstFortunes(
 	if rp.replays < firstHours {
 		return nil, nil
 	}
-	j, hash, of := rp.job, xxh3.New(), []population.Resolver{r}
+	j, hash := rp.job, xxh3.New()
+	of := []population.Resolver{r}
 	for _, index := range j.cachesAbove(&r) {
 		cache, err := j.roster.Cache(index)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -35,6 +36,7 @@ const (
 )
 
 func TestASoundRootSparesNobodyTheReplays(t *testing.T) {
+	testsize.Long(t)
 	const isp = "{name: isp, count: 1, "
 	for name, c := range map[string]populationtest.Case{
 		"probes by a stored TTL": soundRoot("48h", "{id: lower, at: 3d, dnskey_ttl: 1h}, "+publishB+

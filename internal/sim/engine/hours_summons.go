@@ -146,7 +146,8 @@ func (c *clerk) lookUp(one *called) (err error) {
 		return nil
 	}
 	one.whole, one.work = new(population.Resolver), map[int64]int64{}
-	if err = c.job.drawStake(one.stake, one.whole); err == nil {
+	err = c.job.drawStake(one.stake, one.whole)
+	if err == nil {
 		c.drawn = *one.whole
 		one.own, err = c.fortune()
 		one.failed, one.above = c.failed(), c.job.cachesAbove(one.whole)
@@ -185,7 +186,8 @@ func (s *summons) call(c *clerk, one *called, r *population.Resolver, b claim, r
 		if s.Caches[cache] < grain {
 			continue
 		}
-		if err = c.lookUp(one); err == nil && work == 0 {
+		err = c.lookUp(one)
+		if err == nil && work == 0 {
 			work, err = c.workOf(one, roll.past)
 		}
 		if err != nil {
@@ -211,12 +213,13 @@ func (r *roll) replay(c *clerk, one *called, b claim) error {
 		return err
 	}
 	is := kind{behaviours: upTo(one.whole, r.past.end)}
-	is.own.failing = keyset.Without(one.own.failing, []keyset.Span{{From: r.past.end, To: keyset.Never}})
+	is.own.failing = spansBefore(one.own.failing, r.past.end)
 	if c.job.frames[b.Phase].LimitsExposure() {
 		is.own.stolen = one.own.stolen
 	}
 	i := slices.IndexFunc(r.recent, func(k kind) bool {
-		return !one.Shared && !k.largest.Shared && k.own.equals(is.own) && reflect.DeepEqual(k.behaviours, is.behaviours)
+		return !one.Shared && !k.largest.Shared && k.own.equals(is.own) &&
+			reflect.DeepEqual(k.behaviours, is.behaviours)
 	})
 	if i < 0 {
 		is.work, err = c.workOf(one, r.past)
@@ -236,6 +239,7 @@ func (r *roll) replay(c *clerk, one *called, b claim) error {
 		delete(r.Replayed, k.largest.Index)
 		delete(r.Stakes, k.largest.Index)
 	}
-	k.largest, r.Replayed[one.Index], r.Stakes[one.Index] = one.stake, true, one.stake
+	k.largest = one.stake
+	r.Replayed[one.Index], r.Stakes[one.Index] = true, one.stake
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -32,6 +33,7 @@ const (
 
 // Each limit allows five users, and ten get the new key soon after the switch.
 func TestNoGoRestsOnLuckUnderAVeryThinMargin(t *testing.T) {
+	testsize.Long(t)
 	for name, groups := range map[string]string{
 		"a few of a cache's clients": plainCache + `
 - {name: old, count: 1, users: 5000000, software: powerdns, anchors: [A, B], upstream: isp}

@@ -39,11 +39,15 @@ func (j *Job) pastOf(phase int, overload int64) past {
 	return p
 }
 
+func spansBefore(spans []keyset.Span, end int64) []keyset.Span {
+	return keyset.Without(spans, []keyset.Span{{From: end, To: keyset.Never}})
+}
+
 // upTo returns a resolver's behaviours without what is drawn for a later time, and without its users.
 func upTo(r *population.Resolver, end int64) (past []population.Behaviour) {
 	cut := func(b *population.Behaviour) {
 		b.Users = 0
-		b.Outages = append([]keyset.Span(nil), keyset.Without(b.Outages, []keyset.Span{{From: end, To: keyset.Never}})...)
+		b.Outages = append([]keyset.Span(nil), spansBefore(b.Outages, end)...)
 		earlier, _ := slices.BinarySearch(b.Restarts.Times, end)
 		b.Restarts.Times = append([]int64(nil), b.Restarts.Times[:earlier]...)
 		isLater := func(i population.Install) bool { return i.At >= end && b.ObservedAt < end } // A look may show it.
@@ -62,7 +66,7 @@ func upTo(r *population.Resolver, end int64) (past []population.Behaviour) {
 // work returns that of one replay of a resolver without its caches, given the failures of its own play.
 func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
 	const eachDate, eachFailure, eachLoss, restartsAnEvent = 2, 8, 2, 4
-	failures, _ := slices.BinarySearchFunc(failed, p.end, func(s keyset.Span, end int64) int { return int(s.From - end) })
+	failures := len(spansBefore(failed, p.end))
 	for _, b := range upTo(r, p.end) {
 		restarts := int64(len(b.Restarts.Times))
 		if b.Restarts.MeanGap > 0 {
@@ -72,8 +76,9 @@ func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
 			restarts += p.length / max(c.Every, 1)
 		}
 		dates := len(b.Outages) + len(b.Installs) + len(b.Mends) + len(b.SeenBefore)
-		sum += p.events*int64(max(len(b.Upstreams), 1)) + int64(eachDate*dates+eachFailure*failures) +
-			restarts/restartsAnEvent + eachLoss*draw.MulDiv(p.fetches, min(b.LossPPB, draw.Billion-b.LossPPB), draw.Billion)
+		lost := draw.MulDiv(p.fetches, min(b.LossPPB, draw.Billion-b.LossPPB), draw.Billion)
+		sum += p.events*int64(max(len(b.Upstreams), 1)) + int64(eachDate*dates+eachFailure*failures)
+		sum += restarts/restartsAnEvent + eachLoss*lost
 	}
 	return sum
 }
