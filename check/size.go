@@ -81,7 +81,8 @@ type truncation struct{ bytes, cookie, limit int }
 // truncations returns the periods that have one, by the settings that the sites have then.
 func (c *checker) truncations(size func(at int64) int) []period[truncation] {
 	all := periods(c.timeline, func(at int64) truncation {
-		reply, plain, withCookie := size(at), CommonBuffer, dns.MaxMsgSize
+		reply := size(at)
+		plain, withCookie := CommonBuffer, dns.MaxMsgSize
 		for _, site := range c.timeline.LayoutAt(at).Sites {
 			plain = min(plain, site.MaxReply)
 			if site.Cookies {

@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -116,6 +117,7 @@ func TestATrailMayHaveCrowdsBeyondItsPhasesNewEnd(t *testing.T) { checkReuse(t, 
 
 // Each change builds on the last, so a play follows trails that were themselves left along trails.
 func TestStepsThatMoveBackAndForthChangeNoByte(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for seed := *firstCase; seed < *firstCase+*cases/3; seed++ {
 		t.Log("case", seed)

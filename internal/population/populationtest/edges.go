@@ -25,7 +25,8 @@ func (c Case) OnEdge(seed uint64) Case {
 	for i := range p.Sites {
 		site := &p.Sites[i]
 		site.Propagation = pick(g, 0, 1, minute, 5*minute, 10*minute, site.Propagation)
-		site.UDPPerSecond, site.TCPPerSecond, site.Changes = nil, nil, nil
+		site.UDPPerSecond, site.TCPPerSecond = nil, nil
+		site.Changes = nil
 		if g.chance(70) {
 			site.Frozen = nil
 		}

@@ -17,7 +17,8 @@ func (r *Resolver) isHurried() bool {
 	if r.standIn != nil {
 		return r.standIn.hurried
 	}
-	w, c, spare := r.World, &r.clock, r.World.Foresight.Spare
+	w, c := r.World, &r.clock
+	spare := w.Foresight.Spare
 	meetsEnds := r.meetsEnds() || len(r.Upstreams) > 0 && c.offset > spare // Its cache may keep a set for longer.
 	return meetsEnds && r.allLostPPB == 0 && !r.startsWithWrongClock() &&
 		c.slowestSafe(w, w.Fastest) <= c.offset && c.offset < spare+w.Sets[0].TTL+c.late

@@ -57,7 +57,8 @@ func (w *World) findDiscord() []keyset.Span {
 func (w *World) findQuarrels() {
 	for _, span := range w.Discord {
 		first := &w.Sets[w.Served[0].SetAt(span.From)]
-		alike, harmless, apart := true, true, len(w.Apart) > 0 && w.Apart[0].From < span.To
+		alike, harmless := true, true
+		apart := len(w.Apart) > 0 && w.Apart[0].From < span.To
 		lasting, vouchers := ^keyset.Keys(0), []keyset.Keys{}
 		for site := range w.Served {
 			for _, s := range w.Served[site].Between(span.From, span.To-1) {
