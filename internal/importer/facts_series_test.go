@@ -59,7 +59,8 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		"an undated mend":  {[]hostCopy{fixed(65, "OLD"), undated(fixed(70, "OLD NEW"))}, [2]standing{failing, inDoubt}},
 		"one of a state":   {[]hostCopy{fixed(65, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{failing, inDoubt}},
 		"one before":       {[]hostCopy{fixed(20, "OLD"), undated(fixed(70, "NEW"))}, [2]standing{inDoubt, inDoubt}},
-		"a key learned":    {[]hostCopy{knot(0, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{well, well}},
+		"a key learned":    {[]hostCopy{knot(-21, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{well, well}},
+		"one overdue":      {[]hostCopy{knot(0, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{inDoubt, inDoubt}},
 		"the same keys":    {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW"))}, [2]standing{well, well}},
 		"an old key taken": {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW"))}, [2]standing{inDoubt, well}},
 		"then dated": {
@@ -117,7 +118,7 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 			[2]standing{inDoubt, well}},
 		"one taken, and an undated old image": {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(vouched(75))},
-			[2]standing{inDoubt, well}},
+			[2]standing{inDoubt, inDoubt}},
 		"none taken, and an image": {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW")), bothVouched}, [2]standing{well, well}},
 		"none taken, a file that is missing, and an image": {
@@ -128,7 +129,8 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		"an undated mend, and an answer": {
 			[]hostCopy{knot(65, "OLD"), undated(knot(70, "OLD NEW")), answer("automatic")}, [2]standing{failing, inDoubt}},
 		"a hold-down, and an answer": {[]hostCopy{log(50, "", "OLD"), answer("automatic")}, [2]standing{inDoubt, inDoubt}},
-		"one that ends in time":      {[]hostCopy{log(20, "", "OLD"), answer("automatic")}, [2]standing{well, well}},
+		"one that ends in time":      {[]hostCopy{log(9, "", "OLD"), answer("automatic")}, [2]standing{well, well}},
+		"one that should have ended": {[]hostCopy{log(20, "", "OLD"), answer("automatic")}, [2]standing{inDoubt, inDoubt}},
 		"one that is ruled out": {
 			[]hostCopy{log(50, "", "OLD"), answer("automatic"), answer("manual")}, [2]standing{failing, failing}},
 		"a log with a change":    {[]hostCopy{log(65, "", "OLD"), log(75, "OLD NEW", "NEW")}, [2]standing{failing, well}},

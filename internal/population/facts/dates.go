@@ -31,6 +31,14 @@ func timeOfDay(at int64) int64 { return (at%day + day) % day }
 
 func midnight(at int64) int64 { return at - timeOfDay(at) }
 
+// LastMomentOf returns the last that an observation's date may stand for. One at midnight may be any of its day.
+func LastMomentOf(at int64) int64 {
+	if timeOfDay(at) == 0 {
+		return at + day - 1
+	}
+	return at
+}
+
 // on returns the set of one moment, which is empty for noDate.
 func on(at int64) Dates {
 	if at == noDate {

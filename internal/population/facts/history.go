@@ -85,6 +85,9 @@ func (h *history) lookAt(e event) look {
 		if e.Value+e.With == "" && last.isSignal() && !e.isUndated() && !isAlone { // It shows no more than that signal.
 			l.Fact = last.Fact
 		}
+		if isAlone && l.pending == 0 && h.isItsImage(&l) { // Nobody has seen that it still lacks a key.
+			return h.newLook(e, l.anchors, "")
+		}
 		return l
 	}
 	return h.newLook(e, h.image, e.With)

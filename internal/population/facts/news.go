@@ -74,7 +74,7 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 		}
 	}
 	slices.Sort(dates)
-	return slices.DeleteFunc(slices.Compact(dates), func(date int64) bool { return date <= w.start })
+	return slices.DeleteFunc(slices.Compact(dates), func(date int64) bool { return LastMomentOf(date) <= w.start })
 }
 
 // appendChanges appends those of some sorted sayings that begin a topic or give it another value. Where two overlap,

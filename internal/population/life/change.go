@@ -24,6 +24,17 @@ func (b *Behaviour) At(second int64) *Behaviour {
 	return then
 }
 
+// Altered returns a copy with some change, which outlasts its mends.
+func (b *Behaviour) Altered(change func(*Behaviour)) *Behaviour {
+	b = new(*b)
+	b.Mends = slices.Clone(b.Mends)
+	change(b)
+	for i := range b.Mends {
+		change(&b.Mends[i].Then)
+	}
+	return b
+}
+
 // Harm orders the values of a setting from the best.
 func (b *Behaviour) Harm(field int) int64 {
 	count := func(fault bool) int64 {

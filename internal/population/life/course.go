@@ -41,6 +41,30 @@ func (b *Behaviour) StandForAnything() {
 	b.Born, b.Outages = keyset.Always, nil
 }
 
+// StandsForAnything reports whether it is the forecast of an opaque row without candidates.
+func (b *Behaviour) StandsForAnything() bool { return b.WasOpaque && b.LossPPB == draw.Billion }
+
+// StickTo makes it one that has just some keys, and gets others only from its owner.
+func (b *Behaviour) StickTo(keys keyset.Keys) {
+	b.SetObservation(Observation{Anchors: keys})
+	b.Updates, b.AnchorRefresh = Manual, AnchorRefresh{}
+	b.SeenBefore, b.Installs = nil, nil
+}
+
+// RunsSince returns when the last outage or mend before a second ended, or else its birth.
+func (b *Behaviour) RunsSince(before int64) int64 {
+	since := b.Born
+	for _, outage := range b.Outages {
+		if outage.From < before {
+			since = max(since, outage.To)
+		}
+	}
+	for i := 0; i < len(b.Mends) && b.Mends[i].At < before; i++ {
+		since = max(since, b.Mends[i].At)
+	}
+	return since
+}
+
 // SettledAfter returns from when the resolver's keys no longer turn on how it fared before a second: it had them
 // all, is seen again, or has had the time to learn them.
 func (b *Behaviour) SettledAfter(second int64, t *keyset.Timeline) int64 {

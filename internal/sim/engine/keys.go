@@ -18,7 +18,7 @@ type Key [sha256.Size]byte
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
 // PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it,
-// and the facts.Outline if any row is derived from facts. After a theft, so does being the last.
+// the facts.Outline if any row is derived from facts, and the roster's Withdrawals. After a theft, so does being last.
 // So does ending at the run's first date, since resolvers begin again in the second before that, and send nothing.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
@@ -26,6 +26,7 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 	p, t := j.plan, j.Timeline()
 	common, err := json.Marshal([]any{
 		Version, m.Hash(), j.seed, j.budget, p.Start.Unix(), p.Initial, p.Limits, j.roster.DerivedUnder(),
+		j.roster.Withdrawals(),
 	})
 	if err != nil {
 		return nil, err

@@ -382,3 +382,30 @@ func TestASightingJustBeforeABreakIsNoSureOne(t *testing.T) {
 		}
 	}
 }
+
+func TestASettingIsABreakLikeAnOutage(t *testing.T) {
+	const box = "\n- {name: %s, count: 1, software: %s, settings_before: [{%s, edns: 4000}, " +
+		"{at: 1d6h, changed_by: 1d6h1s, %s: %s}, {at: %s, changed_by: %[6]s1s, %[4]s: %[7]s}]}"
+	for _, c := range []struct {
+		software, setting, good, until, bad string
+		mayFail                             bool
+	}{
+		{"bind", "loss", "0%", "31d6h", "100%", true},
+		{"knot", "clock_offset", "0s", "31d6h", "400d", true},
+		{"bind", "loss", "0%", "9d", "100%", false},
+	} {
+		p := rollover("", ", {id: switch, at: 50d, sign: [B]}, {id: look, at: 60d}", "")
+		group := func(name, change string) string {
+			return fmt.Sprintf(box, name, c.software, change, c.setting, c.good, c.until, c.bad)
+		}
+		groups := "groups:" + group("gap", "at: -71h, changed_by: 2h")
+		for hour := -70; hour < 0; hour += 5 {
+			groups += group(fmt.Sprint("at", hour), fmt.Sprintf("at: %dh, changed_by: %ds", hour, hour*3600+1))
+		}
+		look := run(t, newJob(t, p, must.Have(population.Parse("people.yaml", []byte(groups))), 1))[3]
+		gap := look.Groups[slices.IndexFunc(look.Groups, func(g report.Group) bool { return g.Name == "gap" })]
+		if (look.Fails > 0) != c.mayFail || (gap.Validates == 0) != c.mayFail {
+			t.Errorf("%+v: %d fail, and the gap has %+v", c, look.Fails, gap)
+		}
+	}
+}

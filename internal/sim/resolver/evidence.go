@@ -131,14 +131,12 @@ func (r *Resolver) observedKeys() keyset.Keys {
 
 // keysShown returns the keys that an observation shows it to trust.
 func (r *Resolver) keysShown(o population.Observation) keyset.Keys {
-	accepted, pending := o.Stored()
-	switch {
-	case accepted != 0 && r.tracksKeys(): // A program that has a state ignores its image.
-		return accepted
+	switch accepted, _ := o.Stored(); {
+	case r.tracksKeys(): // A program that has a state ignores its image.
+		trusted, _ := o.Shown()
+		return trusted
 	case accepted != 0: // Fixed anchors are the image's, and it was seen to have no others than these.
 		return cmp.Or(accepted&(o.Anchors|r.behaviour.ImageAt(o.Anchors, o.At-1)), r.World.OtherKey())
-	case r.tracksKeys():
-		return o.Anchors &^ pending
 	}
 	return o.Anchors
 }

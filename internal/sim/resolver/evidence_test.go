@@ -51,7 +51,8 @@ func TestALookGivesNoKeyThatAnInstallHadDropped(t *testing.T) {
 		"{id: publish, at: 4d, publish: [B]}, {id: switch, at: 60d, sign: [B]}")
 	const drops, seen = "installs: [{at: 20d, anchors: [B]}]", ", observed_at: 70d, learned: [B]"
 	for fields, want := range map[string]verdict.Verdict{
-		drops + seen:                   verdict.Validates,
+		drops + ", observed_at: 70d, learned: [A, B]": verdict.Validates,
+		drops + seen:                   verdict.Unknown, // The root still publishes A, so RFC 5011 has not dropped it.
 		drops + seen + ", state: lost": verdict.Unknown,
 		drops + seen + ", born: 30d":   verdict.Unknown,
 		drops + seen + ", born: 30d, seen_before: [{at: 9d, anchors: [A]}]": verdict.Unknown,

@@ -38,7 +38,8 @@ func TestAPauseOfValidationKeepsTheStoredState(t *testing.T) {
 		"software: rfc5011" + stale + newImage:                   "validates",
 		"software: unbound, state: lost":                         "fails",
 		"software: bind-9.18, observed_at: 70d, learned: [A, B]": "fails",
-		"software: unbound, observed_at: 15d, learned: [A]":      "validates",
+		"software: unbound, observed_at: 10d, learned: [A]":      "validates",
+		"software: unbound, observed_at: 15d, learned: [A]":      "unknown",
 		"software: dnsmasq, observed_at: 15d" + newImage:         "validates",
 	} {
 		if got := lastVerdict(t, fields, promised); got != want {

@@ -125,7 +125,8 @@ func TestAnObservationGivesNoSecondSighting(t *testing.T) {
 		"seen before the second":         {late, "", "01-12T02:00:00Z", verdict.Validates},
 		"seen before the next probe":     {tight, "", "02-11T07:00:00Z", verdict.Validates},
 		"a probe should have trusted it": {late, "", "02-21", verdict.Unknown},
-		"but the next can still verify":  {late, "", "02-15", verdict.Validates},
+		"but the next can still verify":  {late, "", "02-12", verdict.Validates},
+		"unless it is stuck":             {late, "", "02-15", verdict.Unknown},
 	} {
 		fields := c.fields + ", observed_at: 2027-" + c.seen +
 			", learned: [A, {key: B, pending_since: 2027-01-12T01:00:00Z}]"

@@ -57,12 +57,38 @@ func withLargeSets(w *root.World, breaks []keyset.Span, h *root.Hazard, way way)
 	return keyset.Merge(breaks)
 }
 
-// isUnbroken asks with the large sets and without. One may get through after all, so it must hide no other break.
+// breaksBySettings returns the times between changes in which some setting on a way may keep it from a sighting.
+func breaksBySettings(way way) (breaks []keyset.Span) {
+	for _, f := range way.fetchers {
+		from := keyset.Always
+		for i := 0; i <= len(f.Mends) && len(f.Mends) > 0; i++ {
+			b, to := f.At(from), keyset.Never
+			if i < len(f.Mends) {
+				to = f.Mends[i].At
+			}
+			if from < to && (b.LossPPB > 0 || b.ClockOffset != 0 || b.ClockDriftPPB != 0 ||
+				b.Validation == population.Off || b.State != population.Kept) {
+				breaks = append(breaks, keyset.Span{From: from, To: to})
+			}
+			from = to
+		}
+	}
+	return breaks
+}
+
+// isUnbroken asks with the large sets and without, and with each such setting. A set may get through after all, so
+// neither must hide another break.
 func isUnbroken(w *root.World, h *root.Hazard, f fetcher, open int64, breaks []keyset.Span, way way) bool {
-	if mayBeBroken(w, h, f, open, breaks) {
+	isBroken := func(breaks []keyset.Span) bool {
+		return mayBeBroken(w, h, f, open, breaks) ||
+			way.fragile && mayBeBroken(w, h, f, open, withLargeSets(w, breaks, h, way))
+	}
+	isBrokenWith := func(more ...keyset.Span) bool { return isBroken(keyset.Merge(slices.Concat(breaks, more))) }
+	if all := breaksBySettings(way); len(all) > 0 &&
+		(isBrokenWith(all...) || slices.ContainsFunc(all, func(one keyset.Span) bool { return isBrokenWith(one) })) {
 		return false
 	}
-	return !way.fragile || !mayBeBroken(w, h, f, open, withLargeSets(w, breaks, h, way))
+	return !isBroken(breaks)
 }
 
 // mayBeBroken reports whether a break may come before either sighting, and put the second off until the takeover is

@@ -1,0 +1,134 @@
+package population
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// The simulation reads a look in the likeliest way. Where a worse reading fits it too, that is one more forecast.
+
+// addReadings adds those for the last look of each of some behaviours, which the row has given.
+func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyset.Span) {
+	r := d.roster
+	for k := range given {
+		b := &given[k]
+		if !b.Observed || b.ObservedAt <= b.Born {
+			continue
+		}
+		add := func(from, to int64, change func(*Behaviour)) {
+			reading := b.Altered(change).Altered(func(b *Behaviour) { b.IsReading = true })
+			reading.HoldOnly(from, to)
+			reading.Believed, reading.Earlier = believed, true
+			drawn.Behaviours, drawn.Changing = append(drawn.Behaviours, *reading), true
+		}
+		seen, last := b.Observation(len(b.SeenBefore)), r.lastMomentOf(b.ObservedAt)
+		trusted, pending := seen.Shown()
+		lacking := r.setAt(last).Published &^ trusted
+
+		// It may have been without a new key all that day.
+		if last > seen.At && lacking&^pending&^r.timeline.InitialSigners != 0 {
+			add(seen.At, keyset.Never, func(b *Behaviour) { b.ObservedAt = last })
+		}
+		if b.Updates != Automatic {
+			continue
+		}
+		isBareDate := !seen.HasLearned && d.recipe[value.Anchors] == 0 && trusted == r.timeline.InitialSigners
+		if !isBareDate && r.hasLetProbesPass(b, showsTimers(seen, given)) {
+			add(seen.At, keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
+		}
+		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
+		since, had := int64(0), r.timeline.InitialSigners
+		if n := len(b.SeenBefore); n > 0 && b.SeenBefore[n-1].Observed {
+			had, _ = b.SeenBefore[n-1].Shown()
+			since = b.SeenBefore[n-1].At
+		}
+		if lacking&had&r.timeline.InitialSigners != 0 && since+1 < seen.At {
+			add(since+1, last, func(b *Behaviour) { b.StickTo(trusted) })
+		}
+	}
+}
+
+func (r *Roster) lastMomentOf(date int64) int64 { return facts.LastMomentOf(r.start+date) - r.start }
+
+func (r *Roster) setAt(second int64) *keyset.KeySet {
+	return &r.timeline.Sets[r.timeline.SetAt(second)]
+}
+
+// showsTimers reports whether a look would show a pending key. A signal does not, and so has candidates with and without.
+func showsTimers(seen Observation, candidates []Behaviour) bool {
+	_, own := seen.Stored()
+	return seen.HasLearned && !slices.ContainsFunc(candidates, func(b Behaviour) bool {
+		_, pending := b.Stored()
+		return b.ObservedAt == seen.At && pending != own
+	})
+}
+
+// hasLetProbesPass reports whether its last look lacks something that two probes in a row should have shown it: a new
+// key, the end of a hold-down, or a revocation.
+func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
+	seen, set := b.Observation(len(b.SeenBefore)), r.setAt(b.ObservedAt)
+	trusted, pending := seen.Shown()
+	lacking := set.Published &^ trusted &^ r.timeline.InitialSigners
+	kept := trusted &^ set.Published &^ r.timeline.OtherKey()
+	if lacking|kept == 0 {
+		return false
+	}
+	wait := r.longestWait(b, seen.At)
+	runs, holdDown := b.RunsSince(seen.At), b.Profile.HoldDown(set.TTL)
+	publishedFor := func(seconds int64) keyset.Keys {
+		if seen.At-seconds <= runs {
+			return 0
+		}
+		return r.setAt(seen.At - seconds - 1).Published
+	}
+	if !showsTimers {
+		lacking &= publishedFor(2*wait + holdDown)
+	}
+	isOverdue := func(l Learned) bool {
+		return l.Key&pending&lacking != 0 && max(l.PendingSince+holdDown, runs)+wait < seen.At
+	}
+	wasRevoked := func(then keyset.KeySet) bool { return then.Revoked&kept != 0 && max(then.From, runs)+wait < seen.At }
+	return lacking&^pending&publishedFor(wait) != 0 || slices.ContainsFunc(seen.Learned, isOverdue) ||
+		slices.ContainsFunc(r.timeline.Sets, wasRevoked)
+}
+
+// longestWait returns the time in which a change at the root before some second reaches a behaviour, by two probes.
+func (r *Roster) longestWait(b *Behaviour, before int64) int64 {
+	var ttl, delay int64
+	for _, set := range r.timeline.Sets[:r.timeline.SetAt(before)+1] {
+		ttl = max(ttl, set.TTL)
+	}
+	for _, layout := range r.timeline.Layouts {
+		for i := 0; i < len(layout.Sites) && layout.From <= before; i++ {
+			delay = max(delay, layout.Sites[i].Propagation)
+		}
+	}
+	if len(b.Upstreams) > 0 {
+		delay += ttl
+	}
+	if b.Profile.ProbeUsesCappedTTL {
+		ttl = b.Profile.CappedTTL(ttl)
+	}
+	return delay + 2*rfc5011.QueryInterval(ttl, keyset.Never)
+}
+
+// Withdrawals returns which of the first signers the root publishes from when, if any resolver may have a dated look.
+// A look that lacks one bears on the phases before it, by whether the root still had that key then.
+func (r *Roster) Withdrawals() (changes []keyset.KeySet) {
+	hasLooks := func(g group) bool { return g.recipe.mayHaveForecasts() }
+	hasDates := func(c Chunk) bool { return isDerived(c) || c.Earliest == nil || *c.Earliest != value.Undated }
+	if !slices.ContainsFunc(r.groups, hasLooks) && !slices.ContainsFunc(r.manifest.Inventory, hasDates) {
+		return nil
+	}
+	last := r.timeline.InitialSigners
+	for _, set := range r.timeline.Sets {
+		if keys := set.Published & r.timeline.InitialSigners; keys != last {
+			changes, last = append(changes, keyset.KeySet{From: set.From, Published: keys}), keys
+		}
+	}
+	return changes
+}
