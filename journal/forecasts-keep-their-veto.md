@@ -28,4 +28,5 @@ An entry is a whole row and no difference from the latest, since a written file 
 
 - A fact that is dated before everything else in the population still redraws all timers, and so can change a verdict that rests on luck.
 - Beyond 32 dates, a value that comes and goes is simulated only where it first and last comes. Every such value is still in the row's own past.
+- Beyond 32 dates, an estimate from captures is left out if later ones lie on both sides of it. Without that, a tester's 100 daily captures left 6 of 60 healthy resolvers `unknown` (`TestDailyEstimatesKeepTheirExtremes`).
 - One real proof is lost: a later hold-down showed that a BIND had not stalled. That is `unknown` now.

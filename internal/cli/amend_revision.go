@@ -39,7 +39,7 @@ func (a *app) revise(
 			}
 		}
 		if files.revises() {
-			r.population, r.changes, err = roster.Revise(ctx, population.Revision{
+			r.population, r.changes, err = service.Revised(ctx, svc, run, roster, population.Revision{
 				Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
 			})
 		} else {

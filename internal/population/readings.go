@@ -28,16 +28,18 @@ func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyse
 		seen, last := b.Observation(len(b.SeenBefore)), r.lastMomentOf(b.ObservedAt)
 		trusted, pending := seen.Shown()
 		lacking := r.setAt(last).Published &^ trusted
+		isBareDate := !seen.HasLearned && d.recipe[value.Anchors] == 0 && trusted == r.timeline.InitialSigners
+		learns := b.Updates == Automatic && !isBareDate
 
-		// It may have been without a new key all that day.
-		if last > seen.At && lacking&^pending&^r.timeline.InitialSigners != 0 {
+		// It may have been without a new key all that day, whatever should have brought that.
+		lacksNewKey := lacking&^pending&^r.timeline.InitialSigners != 0
+		if last > seen.At && lacksNewKey && (learns || b.IsGivenKeys(seen.At, last)) {
 			add(seen.At, keyset.Never, func(b *Behaviour) { b.ObservedAt = last })
 		}
-		if b.Updates != Automatic {
+		if !learns {
 			continue
 		}
-		isBareDate := !seen.HasLearned && d.recipe[value.Anchors] == 0 && trusted == r.timeline.InitialSigners
-		if !isBareDate && r.hasLetProbesPass(b, showsTimers(seen, given)) {
+		if r.hasLetProbesPass(b, showsTimers(seen, given)) {
 			add(seen.At, keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
 		}
 		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
@@ -58,7 +60,7 @@ func (r *Roster) setAt(second int64) *keyset.KeySet {
 	return &r.timeline.Sets[r.timeline.SetAt(second)]
 }
 
-// showsTimers reports whether a look would show a pending key. A signal does not, and so has candidates with and without.
+// showsTimers reports whether a look would show a pending key. A signal does not, so its candidates differ.
 func showsTimers(seen Observation, candidates []Behaviour) bool {
 	_, own := seen.Stored()
 	return seen.HasLearned && !slices.ContainsFunc(candidates, func(b Behaviour) bool {
@@ -77,23 +79,37 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 	if lacking|kept == 0 {
 		return false
 	}
-	wait := r.longestWait(b, seen.At)
-	runs, holdDown := b.RunsSince(seen.At), b.Profile.HoldDown(set.TTL)
-	publishedFor := func(seconds int64) keyset.Keys {
-		if seen.At-seconds <= runs {
-			return 0
-		}
-		return r.setAt(seen.At - seconds - 1).Published
-	}
+	wait, holdDown := r.longestWait(b, seen.At), b.Profile.HoldDown(set.TTL)
+	unseenFor := wait
 	if !showsTimers {
-		lacking &= publishedFor(2*wait + holdDown)
+		unseenFor += holdDown + wait
 	}
-	isOverdue := func(l Learned) bool {
-		return l.Key&pending&lacking != 0 && max(l.PendingSince+holdDown, runs)+wait < seen.At
+	// ranWhile returns how long it has run up to the look, while the root served sets with a key.
+	ranWhile := func(key keyset.Keys, keysOf func(*keyset.KeySet) keyset.Keys) (seconds int64) {
+		to := seen.At
+		for i := r.timeline.SetAt(to); i >= 0; i-- {
+			then := &r.timeline.Sets[i]
+			if keysOf(then)&key != 0 {
+				seconds += b.RunsIn(keyset.Span{From: then.From, To: to})
+			}
+			to = then.From
+		}
+		return seconds
 	}
-	wasRevoked := func(then keyset.KeySet) bool { return then.Revoked&kept != 0 && max(then.From, runs)+wait < seen.At }
-	return lacking&^pending&publishedFor(wait) != 0 || slices.ContainsFunc(seen.Learned, isOverdue) ||
-		slices.ContainsFunc(r.timeline.Sets, wasRevoked)
+	unseen := lacking
+	if pending != 0 { // Its hold-down says when it is overdue.
+		unseen = 0
+	}
+	for keys := unseen | kept; keys != 0; keys &= keys - 1 {
+		key := keys & -keys
+		if key&kept == 0 && ranWhile(key, func(s *keyset.KeySet) keyset.Keys { return s.Published }) > unseenFor ||
+			key&kept != 0 && ranWhile(key, func(s *keyset.KeySet) keyset.Keys { return s.Revoked }) > wait {
+			return true
+		}
+	}
+	return slices.ContainsFunc(seen.Learned, func(l Learned) bool {
+		return l.Key&pending&lacking != 0 && b.RunsIn(keyset.Span{From: l.PendingSince + holdDown, To: seen.At}) > wait
+	})
 }
 
 // longestWait returns the time in which a change at the root before some second reaches a behaviour, by two probes.

@@ -25,6 +25,8 @@ type Revision struct {
 	Retract, Update []Source
 	// Now is when they are entered. A row without a date speaks of some time up to then.
 	Now time.Time
+	// Blurred is set if the run has had a version that BlursUpdates. An update that only repeated a row left no other.
+	Blurred bool
 }
 
 // A Change is what a revision did to one resolver. Changes may share their lists.
@@ -65,7 +67,10 @@ func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []
 		}
 		return repacked.Revise(ctx, revision)
 	}
-	v := &reviser{from: r, retractions: len(revision.Retract), now: revision.Now.Unix()}
+	v := &reviser{from: r, retractions: len(revision.Retract), now: revision.Now.Unix(), retracter: *r.world}
+	if revision.Blurred {
+		v.retracter.BlurredUntil = cmp.Or(v.retracter.BlurredUntil, new(int64))
+	}
 	return v.revise(ctx, sources)
 }
 
@@ -74,6 +79,7 @@ type reviser struct {
 	from *Roster
 	// retractions counts the first files.
 	retractions int
+	retracter   facts.World
 	// adding is set if every id must be new.
 	adding bool
 	now    int64

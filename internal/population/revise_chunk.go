@@ -92,7 +92,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventor
 		}
 	}
 	if last := &rows[len(rows)-1]; v.retracts(last) {
-		if err := world.CheckLeft(known, record); err != nil {
+		if err := v.retracter.CheckLeft(known, record); err != nil {
 			return value.Within(input.Quote(last.ID), err).At(v.files[last.File], int(last.Line))
 		}
 	}
@@ -145,7 +145,7 @@ func (v *reviser) apply(
 		return nil
 	}
 	if retracts {
-		next, err := v.from.world.Retract(*record, row)
+		next, err := v.retracter.Retract(*record, row)
 		*record, entry.Whole = next, true
 		return err
 	}

@@ -112,7 +112,7 @@ func (l *Local) revised(ctx context.Context, d draft, run journal.Run, request A
 	if err != nil {
 		return d, err
 	}
-	d.posted, _, err = roster.Revise(ctx, population.Revision{
+	d.posted, _, err = Revised(ctx, l, run, roster, population.Revision{
 		Retract: asInventory(request.Retract, "retract.csv"), Update: asInventory(request.Update, "update.csv"),
 		Now: l.store.Now(),
 	})

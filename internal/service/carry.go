@@ -25,6 +25,20 @@ func CarriedOver(
 	return roster.CarryOver(ctx, versions)
 }
 
+// Revised is population.Roster.Revise for a run's roster, whose journal says whether a retraction may mean a repeat.
+func Revised(
+	ctx context.Context, s Service, run journal.Run, roster *population.Roster, revision population.Revision,
+) (*population.Population, []population.Change, error) {
+	if len(revision.Retract) > 0 {
+		versions, err := blurredVersions(ctx, s, run.Name, run.Head)
+		if err != nil {
+			return nil, nil, err
+		}
+		revision.Blurred = slices.ContainsFunc(versions, func(v population.Version) bool { return len(v.Inventory) > 0 })
+	}
+	return roster.Revise(ctx, revision)
+}
+
 // carried returns a draft with the population of a run that moves to this release's model.
 func (l *Local) carried(ctx context.Context, d draft, run journal.Run) (draft, error) {
 	if run.Model == jobs.Model {

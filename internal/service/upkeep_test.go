@@ -68,7 +68,8 @@ func TestAStolenKeyIsHeldToEveryEnd(t *testing.T) {
 		c := servicetest.New()
 		must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
 			Run: "real", Plan: text(stolen), Actual: true,
-			Population: inventory("id,users,software\nbank,100,knot\nisp,900,unbound\n"),
+			Population: inventory("id,users,software,installs\nisp,900,unbound,\n" +
+				"bank,100,dnsmasq,at 20d anchors K1 K2; at 100d anchors K2; at 200d anchors K2"),
 		}))
 		for i, day := range []int{10, 60, 80, 135} {
 			run := c.Compute(t, "real")
@@ -78,7 +79,7 @@ func TestAStolenKeyIsHeldToEveryEnd(t *testing.T) {
 		}
 		for _, request := range []service.AmendRequest{
 			{Run: "real", Plan: edited(stolen, "end: 150d|end: 400d")},
-			{Run: "real", Update: inventory("id,learned,observed_at\nbank," + keys + ",140d")},
+			{Run: "real", Update: inventory("id,anchors,observed_at\nbank," + keys + ",140d")},
 		} {
 			c.Compute(t, "real")
 			must.Have(c.Amend(t.Context(), request))

@@ -19,10 +19,12 @@ Those that validate in both and not when carried over went from 28 to 31 of that
 
 **Rejected.** Keeping every dropped look would bring back a good one whose mistyped year had been corrected. It would outrank all later evidence.
 
-**Left open.** Format 2 stored the same bytes for a dated row without keys and for one that repeated the last keys. The carry-over takes it for a look, as that release did. The four all have such a row, and so does the one history in 6,000 with rising dates. That one validates in a fresh record too once the row repeats the keys. Taking no such row for a look would lose real sightings. In each of the other nine, a backdated row had moved or dropped a good look.
+**Left open at first.** Format 2 stored the same bytes for a dated row without keys and for one that repeated the last keys. The carry-over takes it for a look, as that release did. The four all have such a row, and so does the one history in 6,000 with rising dates. That one validates in a fresh record too once the row repeats the keys. Taking no such row for a look would lose real sightings. In each of the other nine, a backdated row had moved or dropped a good look.
 
 **A second attempt.** A row that changed a setting is the usual one without keys, and a new key is the only news that helps much. So such a row no longer shows a new key again. In 6,000 histories of three updates with rising dates, two in seven of them without keys, that took those that validate only when carried over from 27 to 3. Those that validate only when fresh went from 216 to 242, since some rows had really repeated the keys. A fresh import gives that back.
 
 Two of the three have a row that only repeated a setting. That is stored like a row with nothing but its date, which is a look in a fresh record too, and like each day's import. In the third the invented look lacks the new key. Dropping such a look could erase bad news. Simulating both readings would make the row opaque, and so all its clients `unknown`.
 
-**Tests.** `TestABackdatedMergedUpdateLeavesBadNewsAndRivals`, `TestAMergedUpdateOfASettingShowsNoNewKeyAgain`. `TestAMergedUpdateWithoutKeysIsNoLook` is expected to fail.
+**The cure.** The bytes cannot tell the two rows apart, so both count. The record without any such look is [a forecast](../forecasts-keep-their-veto.md), up to the next look that is sure. That takes away `validates`, leaves `fails`, and makes no row opaque. It goes by marks that the carry-over has always stored, so it also holds for records that an earlier release carried over. It costs an `unknown` where only a repeated look shows a resolver to be sound, until its next import.
+
+**Tests.** `TestABackdatedMergedUpdateLeavesBadNewsAndRivals`, `TestAMergedUpdateOfASettingShowsNoNewKeyAgain` and `TestAMergedUpdateWithoutKeysIsNoLook`.

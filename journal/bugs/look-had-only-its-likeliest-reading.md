@@ -14,6 +14,8 @@
 
 **Rejected.** `mayKeep` could have asked the root whether the key was revoked. But the automaton must not read later steps, and its shortcuts would have had to know the answer.
 
+**Left as it was.** A look that has one key pending is not held to have missed another, until that hold-down is overdue. Rows by hand often list only the key that is to sign. The importer still doubts such a state by its timers.
+
 **Tests.** `TestTheWorstReadingOfALookCounts` and `TestAResolverThatKeepsARevokedKeyMayBeExposed`.
 
 **Cost.** No stored date tells midnight from a date without an hour, so both count as the whole day. A checkpoint after such a look must be on the next day. If the population has dates, every phase's key covers when the first signers are revoked, so moving that step reuses no earlier phase.

@@ -42,6 +42,19 @@ func TestWhatMayHaveRepeatedARegisteredRowIsNotRetracted(t *testing.T) {
 	}
 }
 
+func TestARunWithOneVersionMayHaveHadARepeatToo(t *testing.T) {
+	dir := t.TempDir()
+	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "rows.csv")
+	rollcall(t, data, "restore", withMergedRows, "--replicas", "1")
+	rollcall(t, data, "amend", "early", "--new-model")
+	check(t, os.WriteFile(file, []byte("id,software\nhome,bind"), 0o600))
+	var said bytes.Buffer
+	code := cli.Main([]string{"amend", "early", "--retract", file, "--reason", "Wrong", "--data", data}, &said, &said)
+	if code != 2 || !bytes.Contains(said.Bytes(), []byte("repeated the registered row")) {
+		t.Errorf("it exits with %d: %s", code, &said)
+	}
+}
+
 func checkMergedRows(t *testing.T, retracted, switchDay, bank string) {
 	t.Helper()
 	dir := t.TempDir()

@@ -43,7 +43,7 @@ func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
 		{"on too late to learn", unbound, []string{said + "90d,off", said + "95d,enforcing"}, mended},
 		{"off only later", unbound, []string{seen + "185d,enforcing", seen + "190d,off"}, "validates fails"},
 		{"off at some time", unbound, []string{seen + "150d,enforcing", seen + "180d,off"}, "unknown fails"},
-		{"a correction of the same date", seen + "110d,off", []string{seen + "110d,enforcing"}, healthy},
+		{"another value of the same date", seen + "110d,off", []string{seen + "110d,enforcing"}, "unknown unknown"},
 		{"one without a date", seen + "110d,off", []string{"id,validation\na,enforcing"}, healthy},
 		{"one without a date, of a row without", "id,validation\na,off", []string{"id,validation\na,enforcing"}, healthy},
 		{"a row without a date", "id,validation\na,off", []string{seen + "150d,enforcing"}, "unknown validates"},
@@ -228,7 +228,7 @@ func TestALaterCopyClearsNoForwarderThatNobodyIdentified(t *testing.T) {
 		{"gone before the switch", unbound, []string{files + "upstream,60d" + stuck, files + ",90d,automatic,"}, healthy},
 		{"vouched for later", unbound, []string{doubt, "id,observed_at,upstream\na,120d,[]", later}, doubted},
 		{"vouched for without a date", unbound, []string{doubt, "id,upstream\na,[]", later}, healthy},
-		{"imported again", doubt, []string{files + ",110d,automatic,", later}, healthy},
+		{"imported again", doubt, []string{files + ",110d,automatic,", later}, doubted},
 		{"retracted", unbound, []string{doubt, later, "-" + doubt}, healthy},
 	} {
 		pop := after(t, c.registered, c.updates...)

@@ -142,12 +142,20 @@ func (f *Fact) until() int64 {
 	return f.Dates.Last()
 }
 
+// turn is Turn, except that a dated fact of the registered row is like any other of its date.
+func (f *Fact) turn() int32 {
+	if f.isDated() {
+		return 0
+	}
+	return f.Turn
+}
+
 // byRank orders facts from the earliest to the one that stands. nil comes first.
 func byRank(a, b *Fact) int {
 	if a == nil || b == nil {
 		return compareFlags(a != nil, b != nil)
 	}
-	return cmp.Or(cmp.Compare(a.until(), b.until()), cmp.Compare(a.Turn, b.Turn))
+	return cmp.Or(cmp.Compare(a.until(), b.until()), cmp.Compare(a.turn(), b.turn()))
 }
 
 func later(a, b *Fact) *Fact {

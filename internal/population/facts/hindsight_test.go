@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -372,5 +373,40 @@ func TestADeltaHasTheClientsOfACacheWhoseFormerRowAloneDiffers(t *testing.T) {
 	})
 	if err != nil || rows.Load() != 2 {
 		t.Errorf("it has %d rows: %v", rows.Load(), err)
+	}
+}
+
+func TestAnExceptedCauseLiftsNoVeto(t *testing.T) {
+	t.Parallel()
+	limits := "limits: {users_failing: 1%, except: [validation-off]}"
+	p := must.Have(plan.Parse("plan.yaml", append(must.Have(rollover.YAML()), limits...)))
+	for registered, isGo := range map[string]bool{
+		"id,updates\na,manual": false, "id,updates\na,opaque": false, "id,updates,anchors\na,manual,K1 K2": true,
+	} {
+		pop := after(t, registered, "id,observed_at,updates,anchors,validation\na,140d,manual,K1 K2,off")
+		job := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1))
+		phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+		if got := must.Have(phases, err)[2].Decision; (got == report.Go) != isGo {
+			t.Errorf("after %q the switch is %s", registered, got)
+		}
+	}
+}
+
+func TestDailyEstimatesKeepTheirExtremes(t *testing.T) {
+	t.Parallel()
+	// Without fragments or TCP it always fails in revoke, and in switch if the key set needs more than one packet.
+	const known = "id,software,edns,fragments,tcp\na,unbound,4096,false,false"
+	for narrowOn, want := range map[int]string{0: "validates fails", 110: "unknown fails"} {
+		rows := "id,source,observed_at,mtu"
+		for day := 20; day < 199; day++ {
+			mtu := 1500 + day*7919%1000
+			if day == narrowOn {
+				mtu = 1000
+			}
+			rows += fmt.Sprintf("\na,traffic,%dd,%d", day, mtu)
+		}
+		if got := verdicts(t, after(t, known, rows)); got != want {
+			t.Errorf("with a narrow path on day %d it %s", narrowOn, got)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -170,6 +171,55 @@ func (w *World) withRepeats(standing []Fact, r Record) []Fact {
 		}
 	}
 	return standing
+}
+
+// withoutMergedRepeats returns a record without the operator's looks that may never have been taken: format 2 stored a
+// dated row without keys like one that showed the last keys again. The record may be so until the next sure look.
+// That date is noDate if there is no such look.
+func (w *World) withoutMergedRepeats(r Record, standing []Fact) (sure Record, until int64) {
+	if w.BlurredUntil == nil || !slices.Contains(r.Facts, wasMerged) {
+		return r, noDate
+	}
+	shown, repeats := w.newLook(event{}, "", ""), Dates("")
+	until = noDate
+	for _, e := range everyLook(standing) {
+		l := w.newLook(e, cmp.Or(e.Value, shown.anchors), e.With)
+		switch isRepeat := l.trusted == shown.trusted && l.pending == shown.pending; {
+		case e.Turn == 0 && e.Source == Operator && e.at <= *w.BlurredUntil && isRepeat:
+			repeats, until = repeats.with(on(e.at)), w.start+input.MaxDuration
+		case e.isDated() && e.isPlainLook() && e.at > repeats.Last():
+			until = min(until, e.at)
+		}
+		shown = l
+	}
+	sure.Registered = r.Registered
+	for _, f := range r.Facts {
+		if f.isPlainLook() && f.isDated() && f.Source == Operator && !f.Retracted {
+			f.Dates = f.Dates.without(repeats)
+			if f.Dates == "" {
+				continue
+			}
+		}
+		sure.Facts = append(sure.Facts, f)
+	}
+	return sure, until
+}
+
+// everyLook returns each date of the looks among some facts, in order.
+func everyLook(facts []Fact) (all []event) {
+	for i := range facts {
+		f := &facts[i]
+		if f.isLook() && f.Dates == "" {
+			all = append(all, event{f, noDate})
+		}
+		for _, days := range f.Dates.appendRuns(nil) {
+			for at := days.first; at <= days.last && f.isLook(); at += day {
+				all = append(all, event{f, at})
+			}
+		}
+	}
+	slices.SortFunc(all, compareEvents)
+	return all
 }
 
 // mergedRow finds the latest such row of which a statement is all, beside what the record has from others.

@@ -1,10 +1,10 @@
 package facts
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -133,11 +133,22 @@ func TestAMergedUpdateOfASettingShowsNoNewKeyAgain(t *testing.T) {
 
 func TestAMergedUpdateWithoutKeysIsNoLook(t *testing.T) {
 	w := worldOfTwoKeys()
-	versions := []Merged{seenOn(w, 50, ""), seenOn(w, 90, automatic)} // The second row gave no anchors.
-	errInvented := errors.New("the keys count as seen on the date of a row that gave none")
-	var wrong error
-	if w.date(w.Derive(w.Unmerge(Record{Registered: &versions[1].Row}, versions)).Row[value.ObservedAt]) == 90*day {
-		wrong = errInvented
+	w.BlurredUntil = new(90 * day)
+	versions := []Merged{seenOn(w, 50, ""), seenOn(w, 90, automatic)} // The second row may have given no anchors.
+	earlier := value.Join(value.OpRecord, versions[0].Row.Row[value.ObservedAt], w.asAnchors(1), "")
+	versions[1].Row.Row[value.SeenBefore] = value.Join(value.OpList, earlier)
+	record := w.Unmerge(Record{Registered: &versions[1].Row}, versions)
+	seenAgain := record.with([]Fact{{Field: fieldKeys, Value: w.asAnchors(1), Dates: on(120 * day)}})
+	for until, r := range map[int64]Record{w.start + input.MaxDuration: record, 120 * day: seenAgain} {
+		entries, _ := value.Split(nil, value.OpList, w.DeriveWithFormers(r).Row[value.KnownBefore])
+		if !slices.ContainsFunc(entries, func(entry string) bool {
+			var former value.Row
+			value.Split(former[:0], value.OpRecord, entry)
+			looks, _ := looksOf(&former)
+			isUnsure := func(s sighting) bool { return w.date(s[value.InstallAt]) == 90*day }
+			return w.date(former[value.FormerUntil]) == until && !slices.ContainsFunc(looks, isUnsure)
+		}) {
+			t.Errorf("up to second %d, the keys count as surely seen on the date of a row that may have given none", until)
+		}
 	}
-	known.Issue(t, wrong, errInvented)
 }

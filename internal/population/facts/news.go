@@ -47,7 +47,7 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 			for _, days := range f.Dates.appendRuns(make([]run, 0, 16)) {
 				all = append(all, saying{f, days, f.topic()})
 			}
-			if !f.isLook() {
+			if !f.isLook() && !f.isGuess() {
 				lasts = append(lasts, f.Dates.Last())
 			}
 		}
@@ -58,7 +58,7 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 		}
 		return compare(a.Fact, b.Fact)
 	})
-	for _, s := range WithoutReturns(appendChanges(make([]saying, 0, 32), all), saying.repeats) {
+	for _, s := range WithoutReturns(withoutInnerGuesses(appendChanges(make([]saying, 0, 32), all)), saying.repeats) {
 		dates = append(dates, s.first)
 		if s.isSignal() && s.Dates.upTo(s.first-1) != "" { // See doubtWavering.
 			lasts = append(lasts, s.first+rfc5011.HoldDown-1)
@@ -99,6 +99,27 @@ func appendChanges(changes, all []saying) []saying {
 		was = goesOn
 	}
 	return changes
+}
+
+// withoutInnerGuesses bounds the work on an estimate that differs each day. Of a long list it leaves out the end of each
+// guess that later ones have on both sides, since their forecasts count for its time too.
+func withoutInnerGuesses(changes []saying) (kept []saying) {
+	if len(changes) <= mostNews {
+		return changes
+	}
+	for i, s := range changes {
+		var below, above bool
+		for _, later := range changes[i:] {
+			if was := changes[max(i-1, 0)]; i > 0 && was.isGuess() && later.isGuess() && later.topic == was.topic {
+				order := cmp.Or(cmp.Compare(weight(later.Fact), weight(was.Fact)), cmp.Compare(later.Value, was.Value))
+				below, above = below || order <= 0, above || order >= 0
+			}
+		}
+		if !below || !above {
+			kept = append(kept, s)
+		}
+	}
+	return kept
 }
 
 // WithoutReturns bounds the work on values that come and go, as at an address which several resolvers share. Of a long

@@ -66,7 +66,7 @@ func (d *derivation) looksFor(way *value.Row) []Fact {
 	var theirs value.Row
 	var others []Fact
 	for _, f := range d.facts {
-		cameWith := f.Turn == stated.Turn && f.Source == stated.Source &&
+		cameWith := f.turn() == stated.turn() && f.Source == stated.Source &&
 			(f.Dates == stated.Dates || f.Dates.sharedWith(on(stated.Dates.Last())) != "")
 		if f.isLook() && cameWith {
 			theirs[value.Anchors], theirs[value.Learned] = f.Value, f.With

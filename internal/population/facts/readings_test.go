@@ -40,6 +40,7 @@ func TestTheWorstReadingOfALookCounts(t *testing.T) {
 		{"by a BIND, which probes once a day", bind, []string{state + "12d,K1"}, healthy},
 		{"after three", bind, []string{state + "13d,K1"}, stuck},
 		{"after an outage", "id,software,offline\na,bind,at 5d for 7d", []string{state + "13d,K1"}, healthy},
+		{"after short ones", "id,software,offline\na,bind,every 1d for 1h", []string{state + "14d,K1"}, stuck},
 		{"and is pending later", unbound, []string{state + "12d,K1", state + "20d,K1 K2@15d"}, healthy},
 		{"and is trusted only after the switch", unbound,
 			[]string{state + "12d,K1", state + "110d,K1 K2"}, "unknown validates"},

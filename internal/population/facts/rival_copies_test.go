@@ -4,9 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/internal/population"
 )
 
 func TestACopyOfTheSameDateAnswersNoDoubtButAMissingState(t *testing.T) {
@@ -64,44 +61,31 @@ func TestWithholdingTheStateOfAnUnreadCopyClearsNoTime(t *testing.T) {
 	}
 }
 
-func TestACopyThatTakesThePlaceOfARegisteredOneIsNotRoutine(t *testing.T) {
+func TestItIsOfNoAccountWhichCopyOfADateWasRegistered(t *testing.T) {
 	t.Parallel()
-	const (
-		copied     = "id,stated,source,observed_at,updates,validation,learned,candidates\na,none,"
-		stuck      = `"[{updates: automatic, observed_at: null}, {updates: manual}]"`
-		understood = copied + "files,30d,automatic,enforcing,K1 K2@11d,"
-	)
-	for registered, isRoutine := range map[string]bool{
-		copied + "files,30d,opaque,enforcing,K1 K2@11d,":        false,
-		copied + "configuration,30d,opaque,enforcing,,":         false,
-		copied + "files,30d,automatic,permissive,K1 K2@11d,":    false,
-		copied + "files,29d,opaque,permissive,K1 K2@11d,":       true,
-		copied + "configuration,30d,opaque,enforcing,," + stuck: true,
-		copied + "operator,30d,opaque,,,":                       true,
-		understood:                                              true,
-	} {
-		was, is := after(t, registered), after(t, registered, understood)
-		if got := must.Have(population.Compare(t.Context(), bind(was), bind(is))); (len(got.NotRoutine) == 0) != isRoutine {
-			t.Errorf("after %q, what is not routine is %v", strings.TrimPrefix(registered, copied), got.NotRoutine)
-		}
+	const copied = "id,software,source,observed_at,updates,validation,anchors,learned,assumed,candidates\na,unbound,"
+	copies := []string{
+		"files,30d,automatic,enforcing,K1,K1 K2@11d,,",
+		"files,30d,opaque,enforcing,K1,K1 K2@11d,,",
+		"files,30d,automatic,off,K1,K1 K2@11d,,",
+		"files,30d,manual,enforcing,K1,,,",
+		"configuration,30d,opaque,enforcing,,,,",
+		"configuration,30d,,enforcing,K1 K2,,updates,",
+		`configuration,30d,opaque,enforcing,,,,"[{updates: automatic, observed_at: null}, {updates: manual}]"`,
+		`files,30d,opaque,enforcing,K1,K1 K2@11d,,"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`,
+		`files,30d,opaque,enforcing,K1,,,"[{updates: package}, {updates: package, anchors: [K1, K2]}]"`,
+		"operator,30d,opaque,enforcing,,,,",
 	}
-}
-
-func TestACopyWithoutAStateThatEndsARegisteredDoubtIsNotRoutine(t *testing.T) {
-	t.Parallel()
-	const (
-		copied    = "id,stated,source,observed_at,learned,updates,candidates\na,none,files,30d,K1 K2@11d,"
-		stateless = "id,stated,source,anchors,assumed,observed_at\na,none,configuration,K1 K2,updates,"
-		forwards  = `opaque,"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
-	)
-	for _, c := range []struct {
-		registered, date string
-		isRoutine        bool
-	}{{forwards, "30d", false}, {"opaque,", "30d", false}, {forwards, "31d", true}, {"automatic,", "30d", true}} {
-		was, is := after(t, copied+c.registered), after(t, copied+c.registered, stateless+c.date)
-		got := must.Have(population.Compare(t.Context(), bind(was), bind(is)))
-		if (len(got.NotRoutine) == 0) != c.isRoutine {
-			t.Errorf("after %s and a copy at %s, what is not routine is %v", c.registered, c.date, got.NotRoutine)
+	for i, one := range copies {
+		alone := verdicts(t, after(t, copied+one))
+		if got := verdicts(t, after(t, copied+one, strings.Replace(copied+one, "\n", ",owner\n", 1)+",Bank")); got != alone {
+			t.Errorf("%s is %s alone, and %s once it is sent again with an owner", one, alone, got)
+		}
+		for _, other := range copies[:i] {
+			a, b := verdicts(t, after(t, copied+one, copied+other)), verdicts(t, after(t, copied+other, copied+one))
+			if a != b {
+				t.Errorf("%s and then %s give %s, and the other way round %s", one, other, a, b)
+			}
 		}
 	}
 }

@@ -49,8 +49,6 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 	for _, f := range after {
 		switch {
 		case f.bit() == 0 || !f.beyond(before):
-		case slices.ContainsFunc(after, f.displaces):
-			fields |= f.bit()
 		case f.isObserved(after, w.markedDates(&f, was, is)):
 			observed = append(observed, f)
 		default:
@@ -98,16 +96,6 @@ func (f *Fact) bit() value.FieldSet {
 		return 1 << value.Source
 	}
 	return 1 << f.setting() &^ labels
-}
-
-// displaces reports whether a copy of a host's files takes a setting from a registered copy of the same date.
-// Between two updates both values would count, so this is a retraction.
-// An assumption takes no setting, except that it ends any other way of updating than the one assumed.
-func (f *Fact) displaces(own Fact) bool {
-	takes := f.Value != "" || f.Field == value.Updates && own.Value != automatic
-	return own.Turn == turnRegistered && f.Turn == 0 && own.Field == f.Field && !f.isLook() &&
-		f.Field != value.Assumed && own.Value != "" && takes && (own.Value != f.Value || own.With != f.With) &&
-		own.isCopied() && f.isCopied() && !own.lacksOnlyState() && own.Dates.sharedWith(f.Dates) != ""
 }
 
 func (f *Fact) isCopied() bool { return f.Source == Files || f.Source == Configuration }

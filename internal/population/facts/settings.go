@@ -111,7 +111,7 @@ func (f *Fact) lacksOnlyState() bool {
 // both have one date, or it came later with a date that the undated one may lie before.
 func (f *Fact) contradicts(standing *Fact) bool {
 	switch {
-	case standing == nil || f.Turn != 0 || f.Value == "" || f.Value == standing.Value && f.With == standing.With:
+	case standing == nil || f.turn() != 0 || f.Value == "" || f.Value == standing.Value && f.With == standing.With:
 		return false
 	case f.isGuess() && !standing.isGuess():
 		return false

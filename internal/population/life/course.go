@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -51,18 +52,25 @@ func (b *Behaviour) StickTo(keys keyset.Keys) {
 	b.SeenBefore, b.Installs = nil, nil
 }
 
-// RunsSince returns when the last outage or mend before a second ended, or else its birth.
-func (b *Behaviour) RunsSince(before int64) int64 {
-	since := b.Born
+// RunsIn returns for how much of a span it runs, with the settings that it has when it is last observed.
+func (b *Behaviour) RunsIn(span keyset.Span) int64 {
+	span.From = max(span.From, b.Born, -input.MaxDuration)
+	for i := 0; i < len(b.Mends) && b.Mends[i].At < b.ObservedAt; i++ {
+		span.From = max(span.From, b.Mends[i].At)
+	}
+	seconds := max(span.To-span.From, 0)
 	for _, outage := range b.Outages {
-		if outage.From < before {
-			since = max(since, outage.To)
-		}
+		out := Common(span, outage)
+		seconds -= max(out.To-out.From, 0)
 	}
-	for i := 0; i < len(b.Mends) && b.Mends[i].At < before; i++ {
-		since = max(since, b.Mends[i].At)
-	}
-	return since
+	return seconds
+}
+
+// IsGivenKeys reports whether a helper, an install or a promise may give it any from one second to another.
+func (b *Behaviour) IsGivenKeys(first, last int64) bool {
+	return b.AnchorRefresh != AnchorRefresh{} ||
+		slices.ContainsFunc(b.Installs, func(i Install) bool { return first <= i.At && i.At <= last }) ||
+		slices.ContainsFunc(b.Mends, func(m Mended) bool { return first <= m.At && m.At <= last && m.Keys != 0 })
 }
 
 // SettledAfter returns from when the resolver's keys no longer turn on how it fared before a second: it had them

@@ -94,7 +94,7 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 		fresh, freshShares, _ := rehearse(t, after, 0)
 		for phase := range old {
 			shared := before.PhaseKey(phase) == after.PhaseKey(phase)
-			if shared != (phase < len(old)-2) {
+			if shared != (phase < len(old)-2 && slices.Equal(before.Roster().Withdrawals(), after.Roster().Withdrawals())) {
 				t.Errorf("phase %d of %d: same key is %t after moving the last step", phase, len(old), shared)
 			}
 			if shared &&

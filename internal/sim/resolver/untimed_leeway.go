@@ -58,7 +58,7 @@ func withLargeSets(w *root.World, breaks []keyset.Span, h *root.Hazard, way way)
 }
 
 // breaksBySettings returns the times between changes in which some setting on a way may keep it from a sighting.
-func breaksBySettings(way way) (breaks []keyset.Span) {
+func breaksBySettings(h *root.Hazard, way way) (breaks []keyset.Span) {
 	for _, f := range way.fetchers {
 		from := keyset.Always
 		for i := 0; i <= len(f.Mends) && len(f.Mends) > 0; i++ {
@@ -66,7 +66,7 @@ func breaksBySettings(way way) (breaks []keyset.Span) {
 			if i < len(f.Mends) {
 				to = f.Mends[i].At
 			}
-			if from < to && (b.LossPPB > 0 || b.ClockOffset != 0 || b.ClockDriftPPB != 0 ||
+			if max(from, h.From) < min(to, h.To) && (b.LossPPB > 0 || b.ClockOffset != 0 || b.ClockDriftPPB != 0 ||
 				b.Validation == population.Off || b.State != population.Kept) {
 				breaks = append(breaks, keyset.Span{From: from, To: to})
 			}
@@ -84,7 +84,7 @@ func isUnbroken(w *root.World, h *root.Hazard, f fetcher, open int64, breaks []k
 			way.fragile && mayBeBroken(w, h, f, open, withLargeSets(w, breaks, h, way))
 	}
 	isBrokenWith := func(more ...keyset.Span) bool { return isBroken(keyset.Merge(slices.Concat(breaks, more))) }
-	if all := breaksBySettings(way); len(all) > 0 &&
+	if all := breaksBySettings(h, way); len(all) > 0 &&
 		(isBrokenWith(all...) || slices.ContainsFunc(all, func(one keyset.Span) bool { return isBrokenWith(one) })) {
 		return false
 	}
