@@ -52,8 +52,8 @@ func (s Setting) remedies(
 		case r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase):
 			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
 		case r.Cause == verdict.Opaque && s.World.Phases[phase].From < vetoed:
-			remedies = appendNew(remedies, "If an earlier row was wrong, retract it, or correct it with a row that has "+
-				"no date. Otherwise observe its keys, with the hour, before the next step.")
+			remedies = appendNew(remedies, "If an earlier row was wrong, retract it, or correct it with a row "+
+				"that has no date. Otherwise observe its keys, with the hour, before the next step.")
 		case r.Cause == verdict.Opaque && drawn.OpenPath && !drawn.Opaque:
 			remedies = appendNew(remedies, "Captures do not show whether it, or a cache above it, gets fragments. "+
 				"Ask the owner, and give fragments.")
