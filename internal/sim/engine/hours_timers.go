@@ -77,7 +77,7 @@ func (t retry) of(r population.Resolver) population.Resolver {
 func (t retiming) of(r population.Resolver) population.Resolver {
 	r.Behaviours = slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
-		r.Behaviours[k] = *altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
+		r.Behaviours[k] = *r.Behaviours[k].Altered(func(b *population.Behaviour) { t.change(b, r.Key) })
 	}
 	return r
 }

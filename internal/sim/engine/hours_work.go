@@ -57,7 +57,7 @@ func upTo(r *population.Resolver, end int64) (past []population.Behaviour) {
 	}
 	for k := range r.Behaviours {
 		if b := &r.Behaviours[k]; !b.Echo.Contains(end - 1) {
-			past = append(past, *altered(b, cut))
+			past = append(past, *b.Altered(cut))
 		}
 	}
 	return past

@@ -171,20 +171,9 @@ func planWithout(causes verdict.CauseSet, p *plan.Plan) (_ *plan.Plan, differs b
 	return &other, differs
 }
 
-// altered returns a copy of a behaviour, with a change that no mend takes back.
-func altered(b *population.Behaviour, change func(*population.Behaviour)) *population.Behaviour {
-	b = new(*b)
-	b.Mends = slices.Clone(b.Mends)
-	change(b)
-	for i := range b.Mends {
-		change(&b.Mends[i].Then)
-	}
-	return b
-}
-
 // behaviourWithout returns one that lacks its own faults behind some causes.
 func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour) *population.Behaviour {
-	return altered(b, func(b *population.Behaviour) {
+	return b.Altered(func(b *population.Behaviour) {
 		if causes.Has(verdict.ClockError) {
 			b.ClockOffset, b.ClockDriftPPB = 0, 0
 		}
@@ -216,13 +205,13 @@ func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour)
 // cacheWithout returns a cache's behaviour that does not fail its clients with some causes.
 func (j *Job) cacheWithout(causes verdict.CauseSet, b *population.Behaviour) *population.Behaviour {
 	if causes.Has(verdict.UpstreamDown) {
-		b = altered(j.behaviourWithout(verdict.SetOf(verdict.ReadOnlyState), b), func(b *population.Behaviour) {
+		b = j.behaviourWithout(verdict.SetOf(verdict.ReadOnlyState), b).Altered(func(b *population.Behaviour) {
 			b.Outages, b.Born = nil, keyset.Always
 		})
 	}
 	if causes.Has(verdict.UpstreamFailing) {
 		ofPath := verdict.SetOf(verdict.PacketLoss, verdict.ResponseTooLarge, verdict.FragmentsLost)
-		b = altered(j.behaviourWithout(ofPath, b), func(b *population.Behaviour) {
+		b = j.behaviourWithout(ofPath, b).Altered(func(b *population.Behaviour) {
 			if b.Validation == population.Enforcing { // It then hands on what it cannot validate.
 				b.Validation = population.Permissive
 			}
