@@ -2,14 +2,18 @@ package importer_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // onDay counts from the start of rolloverPlan, whose switch is on day 60.
@@ -125,4 +129,21 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 			t.Errorf("got %v", row)
 		}
 	}
+}
+
+// By its own clock the hold-down ends half a day before the switch, and in truth a day after it.
+func TestAClockFromAnotherRowCorrectsAHoldDown(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Zone.InceptionOffset = 4 * input.Day
+	own := must.Have(population.Parse("own.csv", []byte("id,software,clock_offset\na,bind,-36h")))
+	roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
+	files := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: stateRow(t, bindCopy(39.5, 59.5), 40, "")}}}
+	pop, _, err := roster.Revise(t.Context(),
+		population.Revision{Update: []population.Source{{Name: "copy.csv", Data: files.CSV()}}, Now: onDay(40)})
+	var wrong error
+	validates := errors.New("it validates after the switch")
+	if lastPhase(t, p, must.Have(pop, err)).Validates > 0 {
+		wrong = validates
+	}
+	known.Issue(t, wrong, validates)
 }

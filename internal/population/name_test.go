@@ -72,11 +72,13 @@ func TestAFurtherResolverOfAnAddressGetsOnlyTheKeys(t *testing.T) {
 	}
 }
 
-func TestACarriedSignalReachesTheOtherSpelling(t *testing.T) {
-	apart := after(t, "id\n[2001:db8::1]")
-	carried := must.Have(apart.CarryFactsOf(t.Context(), after(t, "id\nx|"+signalOf("2001:db8::1"))))
-	r := must.Have(bind(testPlan(), carried).CarryOver(t.Context(), nil))
-	checkHeard(t, r, true, "2001:db8::1", "[2001:db8::1]")
+func TestACarriedSignalReachesTheRowThatMissedIt(t *testing.T) {
+	for _, id := range []string{"[2001:db8::1]", "[2001:db8::1]:5353", "[2001:db8::]/64"} {
+		apart := must.Have(after(t, "id\n"+id).CarryFactsOf(t.Context(), after(t, "id\nx|"+signalOf("2001:db8::1"))))
+		r := must.Have(bind(testPlan(), apart).WithSharedSignals(t.Context()))
+		checkHeard(t, r, true, "2001:db8::1", id)
+		same(t, true, r == must.Have(r.WithSharedSignals(t.Context())))
+	}
 }
 
 func TestARegisteredSignalCannotMissItsResolver(t *testing.T) {
@@ -139,7 +141,7 @@ func TestASignalThatMayBeAnothersGivesNoKey(t *testing.T) {
 			"id\n" + other + "|" + row + sound: false, "id\n" + other + sound + "|" + row: false,
 		} {
 			r := after(t, files)
-			carried := must.Have(r.CarryOver(t.Context(), nil))
+			carried := must.Have(r.WithSharedSignals(t.Context()))
 			same(t, []any{files, want, want}, []any{files, trustsK2(r, fixed), trustsK2(carried, fixed)})
 		}
 	}

@@ -76,9 +76,6 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 	if err != nil {
 		return nil, err
 	}
-	if err := r.shareSignals(ctx, all); err != nil {
-		return nil, err
-	}
 	p, err := r.giveFacts(ctx, bare, all, versions)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -20,7 +21,7 @@ type addressBook struct {
 	byPrefix map[netip.Prefix][]string
 	// newcomers has the first row of each id that an update adds, other than by a signal.
 	newcomers map[string]inventory.Row
-	// within has the roster's addresses in each prefix that is a newcomer.
+	// within has the roster's addresses in each prefix that may have missed their signals.
 	within map[netip.Prefix][]string
 }
 
@@ -44,21 +45,37 @@ func (r *Roster) addressBook(ctx context.Context, newcomers map[string]inventory
 	for id := range newcomers {
 		add(id)
 	}
-	newPrefixes := addressBook{byPrefix: maps.Clone(book.byPrefix)}
-	err := r.eachID(ctx, func(_ *Shard, _ int, text []byte) {
-		id := string(text)
-		add(id)
-		if ids := newPrefixes.around(id); len(ids) > 0 {
-			mutex.Lock()
-			defer mutex.Unlock()
-			book.within[PrefixIn(ids[0])] = append(book.within[PrefixIn(ids[0])], id)
-		}
-	})
-	for _, ids := range slices.Concat(slices.Collect(maps.Values(book.bySource)),
-		slices.Collect(maps.Values(book.byPrefix)), slices.Collect(maps.Values(book.within))) {
+	for prefix := range book.byPrefix {
+		book.within[prefix] = nil
+	}
+	err := r.eachID(ctx, func(_ *Shard, _ int, id []byte) { add(string(id)) })
+	sortEach(book.bySource)
+	sortEach(book.byPrefix)
+	return book, cmp.Or(err, book.findWithin(ctx, r))
+}
+
+func sortEach[K comparable](lists map[K][]string) {
+	for _, ids := range lists {
 		slices.Sort(ids)
 	}
-	return book, err
+}
+
+// findWithin fills in the prefixes that within has.
+func (b addressBook) findWithin(ctx context.Context, r *Roster) error {
+	if len(b.within) == 0 {
+		return nil
+	}
+	defer sortEach(b.within)
+	var mutex sync.Mutex
+	return r.eachID(ctx, func(_ *Shard, _ int, id []byte) {
+		if address, err := netip.ParseAddr(PlainID(string(id))); err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if ids, isWanted := b.within[PrefixOf(address)]; isWanted {
+				b.within[PrefixOf(address)] = append(ids, string(id))
+			}
+		}
+	})
 }
 
 // rowsOf returns the ids of all the resolvers that an id's source is.
@@ -125,9 +142,11 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(newcomers)) {
-		if err := m.catchUp(new(newcomers[id])); err != nil {
+		missed, err := m.missedBy(id)
+		if err != nil {
 			return err
 		}
+		m.copy(new(newcomers[id]), id, missed)
 	}
 	for i := range v.news {
 		if r := &v.news[i]; r.HasDatedSignal() {
@@ -162,7 +181,7 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	}
 	var given facts.Row
 	r.Fill(&given)
-	signals, isOne := m.from.world.SignalsIn(&given), areOne(ids)
+	signals, isOne := m.from.world.Signals(facts.Record{Registered: &given}), areOne(ids)
 	for _, id := range ids {
 		isOwn := isOne || sender.label != "" && NameOf(id) == sender
 		switch {
@@ -180,21 +199,21 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	return err
 }
 
-// catchUp gives a newcomer the signals of its source's other rows, and a prefix those of the strangers in it.
-func (m *signalMatcher) catchUp(r *inventory.Row) error {
-	ids, err := m.rowsOf(&m.known, r.ID)
-	strangers := slices.DeleteFunc(slices.Clone(m.within[PrefixIn(r.ID)]), func(id string) bool {
+// missedBy returns the signals of a row's other spellings and neighbours, and for a prefix those of the strangers in it.
+func (m *signalMatcher) missedBy(id string) (missed facts.Set, _ error) {
+	ids, err := m.rowsOf(&m.known, id)
+	strangers := slices.DeleteFunc(slices.Clone(m.within[PrefixIn(id)]), func(id string) bool {
 		return !m.records.record(id).IsOnlySignals()
 	})
-	for _, id := range slices.Concat(ids, strangers) {
-		if id == r.ID {
-			continue
-		}
-		if signals := m.records.record(id).Facts.Signals(); len(signals) > 0 {
-			m.copy(r, r.ID, m.from.world.Against(m.recordOf(r.ID), signals))
+	for _, other := range slices.Concat(ids, strangers) {
+		if other != id {
+			missed = append(missed, m.from.world.Signals(m.records.record(other))...)
 		}
 	}
-	return err
+	if len(missed) > 0 && (len(strangers) > 0 || !areOne(ids)) {
+		missed = m.from.world.Against(m.recordOf(id), missed)
+	}
+	return missed, cmp.Or(err, m.records.err)
 }
 
 // recordOf also has one for a newcomer.
@@ -245,33 +264,50 @@ func (m *signalMatcher) address(r *inventory.Row, own, prefixes []string) error 
 	return nil
 }
 
-// shareSignals gives the resolvers of one source each other's signals, which an earlier release may have kept apart.
-func (r *Roster) shareSignals(ctx context.Context, carried map[string]facts.Set) error {
+// WithSharedSignals gives the rows of one source each other's signals, which an earlier release may have kept apart.
+// It returns the roster itself if that changes nothing.
+func (r *Roster) WithSharedSignals(ctx context.Context) (*Roster, error) {
 	book, err := r.addressBook(ctx, nil)
-	if err != nil {
-		return err
+	if err != nil || len(book.bySource) == 0 {
+		return r, err
 	}
-	known, records := finder{roster: r, listed: true}, recordReader{roster: r}
+	m := &signalMatcher{
+		reviser: &reviser{from: r, carried: map[string]facts.Set{}}, addressBook: book,
+		known: finder{roster: r, listed: true}, records: recordReader{roster: r},
+	}
+	var ids []string
 	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
-		ids, err := book.rowsOf(&known, source)
-		if err != nil {
-			return err
-		}
-		signals := make([]facts.Set, len(ids))
-		for i, id := range ids {
-			signals[i] = carried[id].Signals()
-		}
-		for i, id := range ids {
-			others := slices.Concat(slices.Concat(signals[:i], signals[i+1:])...)
-			if len(others) > 0 && !areOne(ids) {
-				others = r.world.Against(records.record(id), others)
-			}
-			for _, f := range others {
-				carried[id] = carried[id].With(f)
-			}
+		rows, rowsErr := book.rowsOf(&m.known, source)
+		ids, err = append(ids, rows...), cmp.Or(err, rowsErr)
+		if prefix := PrefixIn(source); prefix.IsValid() {
+			book.within[prefix] = nil
 		}
 	}
-	return records.err
+	if err = cmp.Or(err, book.findWithin(ctx, r)); err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		missed, err := m.missedBy(id)
+		if err != nil {
+			return nil, err
+		}
+		had := m.records.record(id).Facts
+		has := slices.Clone(had)
+		for _, f := range missed {
+			has = has.With(f)
+		}
+		if !slices.Equal(had, has) {
+			m.carried[id] = has
+		}
+	}
+	if len(m.carried) == 0 {
+		return r, m.records.err
+	}
+	p, _, err := m.revise(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.with(p)
 }
 
 // A recordReader keeps a chunk open for as long as it is asked about ids in order.

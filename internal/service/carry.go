@@ -15,14 +15,19 @@ import (
 func CarriedOver(
 	ctx context.Context, s Service, run journal.Run, roster *population.Roster,
 ) (*population.Roster, error) {
-	if run.Model == jobs.Model || !roster.IsOutdated() {
+	if run.Model == jobs.Model {
 		return roster, nil
 	}
-	versions, err := blurredVersions(ctx, s, run.Name, run.Head)
-	if err != nil {
-		return nil, err
+	if roster.IsOutdated() {
+		versions, err := blurredVersions(ctx, s, run.Name, run.Head)
+		if err == nil {
+			roster, err = roster.CarryOver(ctx, versions)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return roster.CarryOver(ctx, versions)
+	return roster.WithSharedSignals(ctx)
 }
 
 // Revised is population.Roster.Revise for a run's roster, whose journal says whether a retraction may mean a repeat.

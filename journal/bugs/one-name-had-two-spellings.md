@@ -8,15 +8,13 @@ Found by: testers' cases on the real program (port-hides-signal, prefix-spelling
 
 **Fix.** `population.NameOf` is the one parser. It gives a source (what the root sees), a label (port, interface or program) and a network's length. A signal goes whole to the row with its name, and its keys alone go to every other row of that source, also when it comes in traffic, is retracted or is carried over. An id that begins like an address and cannot be read is refused where it enters. A log keeps its sources in plain form. A file loses only a known extension.
 
-**What failed.** The first fix made each copy a full observation. A tester then had one resolver's sound signal give the new key to its neighbour with a fixed anchor (fixg-twins-signal-clears-a-failure). Now a signal that may be another's counts only against a row (`World.Against`): it gives no key that the row was not seen with otherwise. The same tester found that a row which came after its source's signal never heard of it (fixg-newcomer-misses-earlier-signal), and that `watch` weighed a jump by any one of the rows (fixg-small-twin-takes-the-jump). A newcomer now gets the earlier signals, and a jump has the users of all.
+**What failed.** The first fix made each copy a full observation. A tester then had one resolver's sound signal give the new key to its neighbour with a fixed anchor (fixg-twins-signal-clears-a-failure). Now a signal that may be another's counts only against a row (`World.Against`): it gives no key that the row was not seen with otherwise. The same tester found that a row which came after its source's signal never heard of it (fixg-newcomer-misses-earlier-signal), and that `watch` weighed a jump by any one of the rows (fixg-small-twin-takes-the-jump). The carry-over also skipped records whose format had not changed (fixg-last-releases-signal-stays-with-stranger). It now shares signals at every change of model, a newcomer gets the earlier signals, and a jump has the users of all.
 
 **Not taken.**
 
 - Storing ids in plain form: they seed the draws, so every verdict of an old record could move.
 - Refusing two spellings at registration: `journal --inputs` of an old record may hold both. Only a signal's row beside another file's row of that source is refused.
 - Refusing a signal that fits two ports: an earlier release made a row of each port in a log, so such a record could take no signal again.
-
-**Left.** A carry-over does not move a stranger's row into an oddly spelt prefix, since the record does not say which came first.
 
 **Tests.** `internal/population/name_test.go`, `internal/importer/ids_test.go` and the script `verdicts`. The test that a plain form is its own plain form found three faults in the new parser.
 

@@ -6,17 +6,18 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// Signals returns the keys that were signalled, with their dates.
-func (s Set) Signals() Set {
-	return slices.DeleteFunc(slices.Clone(s), func(f Fact) bool { return !f.isSignal() || f.Retracted })
+// Signals returns the keys that were signalled of a resolver, with their dates.
+func (w *World) Signals(record Record) Set {
+	all := slices.Clone(record.Facts)
+	if record.Registered != nil && record.Registered.isSignal() {
+		all = w.read(all, record.Registered)
+	}
+	return slices.DeleteFunc(all, func(f Fact) bool { return !f.isSignal() || f.Retracted })
 }
-
-// SignalsIn returns those of one row.
-func (w *World) SignalsIn(row *Row) Set { return Set(w.read(nil, row)).Signals() }
 
 // IsOnlySignals reports whether nothing else has spoken of a resolver.
 func (r Record) IsOnlySignals() bool {
-	return r.Registered == nil &&
+	return (r.Registered == nil || r.Registered.isSignal()) &&
 		!slices.ContainsFunc(r.Facts, func(f Fact) bool { return f.Source != Signal && !f.isTimeless() })
 }
 
