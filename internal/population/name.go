@@ -111,10 +111,11 @@ func parseNetwork(id, host, length string) (_ Name, isAddress bool) {
 
 // parseHost reads an address or a name, with a port as in URLs, or as BIND, Unbound or tcpdump print it.
 func parseHost(text string) (n Name, isAddress bool) {
-	if text = plainName(text); !strings.ContainsAny(text, ".:") {
+	text = plainName(text)
+	if !strings.ContainsAny(text, ".:") {
 		return Name{source: text}, false
 	}
-	if n, isAddress = parseAddress(text); isAddress {
+	if n, isAddress := parseAddress(text); isAddress {
 		return n, true
 	}
 	mark := strings.LastIndexAny(text, ":#@.")

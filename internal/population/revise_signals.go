@@ -191,7 +191,8 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 		default:
 			m.copy(r, id, m.from.world.Against(m.recordOf(id), signals))
 			if id == r.ID {
-				given.Row[value.Anchors], given.Row[value.Learned], given.Row[value.SeenBefore] = "", "", ""
+				given.Row[value.Anchors], given.Row[value.Learned] = "", ""
+				given.Row[value.SeenBefore] = ""
 				r.SetCells(&given.Row)
 			}
 		}
@@ -283,7 +284,7 @@ func (r *Roster) WithSharedSignals(ctx context.Context) (*Roster, error) {
 			book.within[prefix] = nil
 		}
 	}
-	if err = cmp.Or(err, book.findWithin(ctx, r)); err != nil {
+	if err := cmp.Or(err, book.findWithin(ctx, r)); err != nil {
 		return nil, err
 	}
 	for _, id := range ids {

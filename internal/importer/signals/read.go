@@ -155,8 +155,8 @@ func (r *reader) add(columns *columns) *fault.Error {
 	known := len(r.Sources)
 	source, err := r.source(words[1])
 	if err == nil && len(r.Sources) > known { // A run's saved signals may have any source.
-		if err = population.CheckID(r.Sources[source]); err != nil {
-			err = err.WithFix(format)
+		if err := population.CheckID(r.Sources[source]); err != nil {
+			return err.WithFix(format)
 		}
 	}
 	if err != nil {
