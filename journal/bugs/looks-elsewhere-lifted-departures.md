@@ -6,8 +6,10 @@ Found by: two testers, with captures and servers of their own.
 
 **Cause.** Each round stood alone, and merged the time of all its files.
 
-**Fix.** A round reads what stands in the record. A saved jump lasts until its source is heard, and is held against its rate from before it. A server's departure lasts until that server is asked. Captures that end before the others are searched by themselves. The signers and the keys' names also come from the record, and a source's signal is its latest by time.
+**Fix.** A round reads what stands in the record. A saved jump lasts until its source is heard and signals no lack, and is held against its rate from before it. A server's departure lasts until that server is asked. Captures that end before the others are searched by themselves. The signers and the keys' names also come from the record, and a source's signal is its latest by time.
 
 **Test.** `TestAJumpStandsUntilItsSourceIsHeardCalm`, `TestOneServersCapturesAreNoNewsOfAnother`, `TestAQuietSourceJumpsByItsLatestSignal`, `TestOnlyItsOwnServerLiftsADeparture` and `TestTheRunsNamesOfKeysCount`.
 
 **Cost.** If a large source that jumped, or a server that departed, is gone for good, the step needs a reason.
+
+**Left open.** Sites that share an address are not told apart. A source that sends no signals is taken for calm if it asks only once at another site, after the capture of its own has stopped.

@@ -74,6 +74,14 @@ func (c *count) add(m *capture.Message) {
 	c.last = max(c.last, m.At)
 }
 
+// follow takes what is later of another count of the same source.
+func (c *count) follow(other *count) {
+	if other.signal != nil && other.signalled >= c.signalled {
+		c.signal, c.signalled = other.signal, other.signalled
+	}
+	c.last = max(c.last, other.last)
+}
+
 // refresh brings the files up to date.
 func (f *Folder) refresh(ctx context.Context, changes []int64) error {
 	known := map[stamp]*counted{}

@@ -33,7 +33,7 @@ var windows = [...]int64{input.Hour, input.Day}
 // A Jump is a source that asks for the key set far more often than it did.
 type Jump struct {
 	Address netip.Addr `json:"address"`
-	// Queries came within so many Seconds of capture. Both are zero for a saved jump whose source is not heard.
+	// Queries came within so many Seconds of capture. Both are zero for a saved jump that is only carried on.
 	Queries int64 `json:"queries"`
 	Seconds int64 `json:"seconds"`
 	// UsualPerDay is its rate before, or that of a healthy resolver if that is more.
@@ -136,7 +136,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
 	result.addBehind(zone, timely)
-	result.addUnheard(zone.Standing, files)
+	result.addUnheard(zone, files)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
@@ -164,30 +164,31 @@ func (j *Jumps) addBehind(zone Zone, files []*counted) {
 	}
 }
 
-// addUnheard carries on the standing jumps whose sources have sent nothing since.
-func (j *Jumps) addUnheard(standing Standing, files []*counted) {
+// addUnheard carries on the standing jumps whose sources have sent nothing since, or last signalled no signer.
+func (j *Jumps) addUnheard(zone Zone, files []*counted) {
+	standing := zone.Standing
 	if j.Until < standing.Last || len(standing.Sources) == 0 {
 		return
 	}
-	settled := map[netip.Addr]bool{}
+	heard := map[netip.Addr]*count{}
 	for _, source := range standing.Sources {
-		settled[source] = false
+		heard[source] = new(count)
 	}
 	for _, jump := range j.Jumps {
-		settled[jump.Address] = true
+		delete(heard, jump.Address)
 	}
 	for _, file := range files {
 		for _, counts := range file.parts {
-			for _, c := range counts {
-				if is, stands := settled[c.source.Addr()]; stands && !is && int64(c.last) > standing.Last {
-					settled[c.source.Addr()] = true
+			for i := range counts {
+				if sum := heard[counts[i].source.Addr()]; sum != nil {
+					sum.follow(&counts[i])
 				}
 			}
 		}
 	}
 	for _, source := range standing.Sources {
-		if !settled[source] {
-			j.Jumps = append(j.Jumps, Jump{Address: source})
+		if sum := heard[source]; sum != nil && (int64(sum.last) <= standing.Last || zone.lacksSigner(sum.signal)) {
+			j.Jumps = append(j.Jumps, Jump{Address: source, LacksSigner: zone.lacksSigner(sum.signal)})
 		}
 	}
 }
@@ -361,9 +362,7 @@ func (s *search) each(part int, visit func(c *count, recent bool)) {
 // latest is what a source sent in each window.
 type latest struct {
 	queries [len(windows)]queries
-	signal  *string
-	// signalled is when it sent that.
-	signalled uint32
+	last    count
 }
 
 func (s *search) latestOf(part int) map[capture.Address]latest {
@@ -373,9 +372,7 @@ func (s *search) latestOf(part int) map[capture.Address]latest {
 			return
 		}
 		sent := all[c.source]
-		if c.signal != nil && c.signalled >= sent.signalled {
-			sent.signal, sent.signalled = c.signal, c.signalled
-		}
+		sent.last.follow(c)
 		for w := range windows {
 			if c.number >= s.firstSlot[w] {
 				sent.queries[w].add(c)
@@ -404,7 +401,7 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 		if stands { // Ever since, it may have been as loud as now.
 			sums = sums[:min(len(sums), max(eraOf(s.Changes, s.Standing.First), 1))]
 		}
-		usual, lacks := s.usual(sums), s.lacksSigner(sent.signal)
+		usual, lacks := s.usual(sums), s.lacksSigner(sent.last.signal)
 		if lacks { // Then it may have been failing in all the captures.
 			usual = min(usual, s.usual(nil))
 		}

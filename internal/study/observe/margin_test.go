@@ -181,6 +181,7 @@ func TestEasierTermsBeforeBadNewsNeedAReasonIfTheyDoAfterIt(t *testing.T) {
 }
 
 func TestEveryObjectionHasTheOneMargin(t *testing.T) {
+	testsize.Long(t)
 	const thin, lag, jump = "may be a go only because", "lag the forecast", "have jumped"
 	bank := func(users int) string {
 		return fmt.Sprintf("%s,%d,bind,,,,,\nisp,%d,bind,,,,,\n", bankAt, users, 10_000-users)
@@ -251,6 +252,7 @@ func TestLacksAndJumpsAreWeighedOnTheStepsRealDate(t *testing.T) {
 
 // The bank fetches the keys during the signer's fault at about one hour in twelve. The others do not count.
 func TestLuckIsWeighedOnTheOneMargin(t *testing.T) {
+	testsize.Long(t)
 	const small = "groups: [{name: small, count: 200, users: 50, validation: 'off'}]"
 	grows, padding := updating("id,users\nbank,150\n"), updating("id,users,validation\nnew,10000,off\n")
 	for name, c := range map[string]struct {

@@ -43,7 +43,10 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 	r := &record{Run: run}
 	if was := w.record; was != nil && was.Head == run.Head {
 		r.jumps = was.jumps
-	} else if r.jumps, err = standingJumps(ctx, svc, run); err != nil {
+	} else {
+		r.jumps, err = standingJumps(ctx, svc, run)
+	}
+	if err != nil {
 		return err
 	}
 	if was := w.record; was != nil && was.Plan == run.Plan && was.Saved == run.Saved &&

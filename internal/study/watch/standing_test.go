@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
@@ -23,7 +25,24 @@ func (f *fixture) stands(t *testing.T) bool {
 
 func (f *fixture) forget(name string) { must.Have(0, os.Remove(filepath.Join(f.Traffic.Path, name))) }
 
+// signal writes a file in which the bank signals one key, and fetches once a minute.
+func (f *fixture) signal(name, key string, from, fetches int64) {
+	var packets []capturetest.Packet
+	for tag, named := range f.Tags {
+		if named == key {
+			label := fmt.Sprintf("_ta-%04x.", must.Have(strconv.Atoi(tag)))
+			packets = append(packets, capturetest.Query(f.time(from), bank, label, dns.TypeNULL, 1232))
+		}
+	}
+	for i := range fetches {
+		packets = append(packets, capturetest.Fetch(f.time(from+i*60), bank))
+	}
+	must.Have(0, os.WriteFile(filepath.Join(f.Traffic.Path, name), capturetest.As("pcap", packets...), 0o600))
+	f.second = from + (fetches-1)*60
+}
+
 func TestAJumpStandsUntilItsSourceIsHeardCalm(t *testing.T) {
+	testsize.Long(t)
 	const revoked = 80 * day
 	calm := map[string]int64{campus: 12 * hour, stranger: 12 * hour}
 	for name, c := range map[string]struct {
@@ -34,6 +53,7 @@ func TestAJumpStandsUntilItsSourceIsHeardCalm(t *testing.T) {
 		"it is heard calm": {func(f *fixture) {
 			f.capture("b", switchAt+2*day, day, map[string]int64{bank: 12 * hour})
 		}, false},
+		"it asks once, and signals no signer": {func(f *fixture) { f.signal("b", "K1", switchAt+2*day, 1) }, true},
 		"it is as loud before another step as after": {func(f *fixture) {
 			f.capture("b", revoked-day, 2*day, map[string]int64{bank: 120})
 		}, true},
@@ -65,22 +85,8 @@ func TestAJumpStandsUntilItsSourceIsHeardCalm(t *testing.T) {
 func TestAQuietSourceJumpsByItsLatestSignal(t *testing.T) {
 	for key, jumps := range map[string]bool{"K1": true, "K2": false} {
 		f := watchingTraffic(t)
-		write := func(name, key string, from, fetches int64) {
-			var packets []capturetest.Packet
-			for tag, named := range f.Tags {
-				if number := 0; named == key {
-					must.Have(fmt.Sscan(tag, &number))
-					packets = append(packets, capturetest.Query(f.time(from), bank, fmt.Sprintf("_ta-%04x.", number), dns.TypeNULL, 1232))
-				}
-			}
-			for i := range fetches {
-				packets = append(packets, capturetest.Fetch(f.time(from+i*60), bank))
-			}
-			must.Have(0, os.WriteFile(filepath.Join(f.Traffic.Path, name), capturetest.As("pcap", packets...), 0o600))
-		}
-		write("root.pcap.0", "K2", switchAt+hour, 1)
-		write("root.pcap", key, switchAt+3*hour, 6)
-		f.second = switchAt + 3*hour + 300
+		f.signal("root.pcap.0", "K2", switchAt+hour, 1)
+		f.signal("root.pcap", key, switchAt+3*hour, 6)
 		if round := must.Have(f.Look(t.Context())); round.OK == jumps {
 			t.Errorf("with %s: %+v", key, round.Traffic)
 		}

@@ -19,6 +19,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
 	"halvard.example/rollcall/internal/importer/traffic"
@@ -169,6 +170,7 @@ func TestACaptureThatDroppedPacketsProvesNoCalm(t *testing.T) {
 }
 
 func TestOneServersCapturesAreNoNewsOfAnother(t *testing.T) {
+	testsize.Long(t)
 	for _, slow := range []int64{0, 7 * hour, 2 * day} {
 		for gap, jumps := range map[int64]bool{60: true, 4 * hour: false} {
 			f := watchingTraffic(t)
