@@ -75,7 +75,8 @@ func TestALaterReleasesBackupIsKeptButReplacesNone(t *testing.T) {
 		for range commands {
 			must.Have(node.Propose(t.Context(), fmt.Appendf(nil, `{"format":%d}`, journal.CommandFormat+1)))
 		}
-		backup, a, path := spool.InBudget(), quietApp(), filepath.Join(t.TempDir(), "backup")
+		backup, a := spool.InBudget(), quietApp()
+		path := filepath.Join(t.TempDir(), "backup")
 		must.Have(0, node.Backup(t.Context(), backup))
 		a.output.Force = true
 		if err := a.writeBackup(path, backup, false); err != nil || must.Have(os.Stat(path)).Size() != backup.Size() {

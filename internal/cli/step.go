@@ -97,9 +97,11 @@ func (a *app) step(
 	}
 	if request.PerformedAt.IsZero() {
 		err = send(request)
-	} else if run, err = svc.Run(ctx, request.Run); err == nil {
+	} else if read, unread := svc.Run(ctx, request.Run); unread != nil {
+		err = unread
+	} else {
 		// A reason must not come to answer an objection that is newer than the command.
-		err = sendWithSeal(ctx, svc, run, request, request.Reason == "", send)
+		err = sendWithSeal(ctx, svc, read, request, request.Reason == "", send)
 	}
 	if err != nil {
 		return run, err

@@ -19,7 +19,8 @@ type racedGate struct {
 }
 
 func (s *racedGate) Run(context.Context, string) (run journal.Run, _ error) {
-	run.Model, run.Actual, run.Phases = jobs.Model, true, make([]journal.Phase, 2)
+	run.Model, run.Actual = jobs.Model, true
+	run.Phases = make([]journal.Phase, 2)
 	run.Phases[1].Step, run.Phases[1].Irreversible = "revoke", true
 	run.Approval = fmt.Sprint("seal ", min(s.reads, 1))
 	run.Head = run.Approval

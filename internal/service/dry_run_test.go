@@ -22,7 +22,8 @@ func raced(t *testing.T, setUp func(*servicetest.Cluster) (request, colleague fu
 		request, colleague := setUp(c)
 		reads := 0
 		request(journaltest.BeforeReads(t.Context(), func() {
-			if reads++; reads == before {
+			reads++
+			if reads == before {
 				colleague(t.Context())
 			}
 		}))

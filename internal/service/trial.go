@@ -58,7 +58,8 @@ func (l *Local) tryStep(ctx context.Context, run journal.Run, request StepReques
 		return trial, err
 	}
 	shown, err := l.Report(ctx, request.Run)
-	trial.Signals, trial.Watch, trial.Objections = shown.Signals, shown.Watch, shown.Objections
+	trial.Signals, trial.Watch = shown.Signals, shown.Watch
+	trial.Objections = shown.Objections
 	if err == nil && (changed != nil || slices.Contains(run.ReportsFor(phase), nil)) {
 		run, err = l.forecastTrial(ctx, run, changed, phase)
 		trial.Forecast = run.Name

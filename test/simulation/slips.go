@@ -77,7 +77,7 @@ func (c *cluster) replaceEveryMachine() {
 	if c.violation != nil || len(c.replicas) == 1 || i < 0 {
 		return
 	}
-	witness, founders, turn := c.coordinators[i], c.replicas[:len(c.replicas[0].founders)], 0
+	witness, founders := c.coordinators[i], c.replicas[:len(c.replicas[0].founders)]
 	c.note("all replaced", "and %s remembers", witness.name)
 	for _, r := range c.replicas {
 		r.crash(true)
@@ -86,6 +86,7 @@ func (c *cluster) replaceEveryMachine() {
 	for _, r := range founders {
 		c.schedule(c.span(time.Second), r.start)
 	}
+	turn := 0
 	witness.every(time.Second, func() {
 		r := founders[turn%len(founders)]
 		turn++

@@ -68,7 +68,8 @@ func (s *Spool) open() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.file, s.held, s.fileIsMemory = file, nil, inMemory(folder)
+	s.file, s.held = file, nil
+	s.fileIsMemory = inMemory(folder)
 	return nil
 }
 

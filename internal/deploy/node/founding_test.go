@@ -123,7 +123,8 @@ func (s *site) refusalOfNewMachines(names []string, witness string) string {
 	defer stop()
 	for _, name := range names {
 		cfg := Config{Member: s.member(name, pki.Replica), Name: name, Log: quiet, Found: true}
-		cfg.Home, cfg.Dir, cfg.Listener = unwritable(s.t), s.t.TempDir(), s.port(name)
+		cfg.Home, cfg.Dir = unwritable(s.t), s.t.TempDir()
+		cfg.Listener = s.port(name)
 		running.Go(func() { refusals <- fmt.Sprint(Run(ctx, cfg)) })
 	}
 	viewer := Connect(s.member("viewer", pki.Viewer), nil)

@@ -111,7 +111,8 @@ func Run(ctx context.Context, cfg Config) error {
 			early = openPort(ctx, cfg)
 			defer early.close()
 		}
-		if cfg.listenAlone(ctx); ctx.Err() != nil {
+		cfg.listenAlone(ctx)
+		if ctx.Err() != nil {
 			return nil
 		}
 	}

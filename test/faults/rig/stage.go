@@ -219,9 +219,8 @@ func (r Replica) Secede() (stop func()) {
 	}
 	kill(alone)
 	alone.command[len(alone.command)-1] = r.node.listen
-	if _, err = r.onlyReplicaOf(member.File, r.cluster.relays[r.cluster.coordinators[0]].Addr()); err != nil {
-		r.cluster.problem(err)
-	}
+	_, err = r.onlyReplicaOf(member.File, r.cluster.relays[r.cluster.coordinators[0]].Addr())
+	r.cluster.problem(err)
 	start(alone)
 	return func() { kill(alone) }
 }
