@@ -21,13 +21,15 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/volume"
 )
 
 const (
 	format = 1
 	suffix = ".items"
 	// linger gathers the items of one computation into one write.
-	linger = 250 * time.Millisecond
+	linger       = 250 * time.Millisecond
+	giveWayEvery = 2 * time.Second
 )
 
 // Key names a set of items.
@@ -80,7 +82,7 @@ func Open(dir string, budget int64, log *slog.Logger) (*Store, error) {
 			s.note(entry.Name(), info.Size(), info.ModTime())
 		}
 	}
-	s.evict()
+	s.giveWay()
 	return s, nil
 }
 
@@ -187,13 +189,41 @@ func (s *Store) flush() {
 	s.disk.Lock()
 	defer s.disk.Unlock()
 	pending, replaced := s.takePending()
+	room := s.room()
 	for key, data := range pending {
 		if replaced[key] {
 			s.removeFile(fileName(key))
 		}
-		s.warn("cannot store items; they will be recomputed", s.appendFile(fileName(key), data))
+		if s.total+int64(len(data)) > room {
+			s.evictTo(room - int64(len(data)))
+		}
+		if int64(len(data)) <= room {
+			s.warn("cannot store items; they will be recomputed", s.appendFile(fileName(key), data))
+		}
 	}
-	s.evict()
+	s.evictTo(s.budget)
+}
+
+// room is half of the space that the store could have. The rest is for the journal, or whatever shares its volume.
+func (s *Store) room() int64 {
+	free, err := volume.Free(s.dir)
+	if err != nil {
+		return s.budget
+	}
+	return (s.total + free) / 2
+}
+
+// giveWay keeps the store within its budget and its room until it is closed, also while it is idle.
+func (s *Store) giveWay() {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	s.mu.Lock()
+	closed := s.closed
+	s.mu.Unlock()
+	if !closed {
+		s.evictTo(min(s.budget, s.room()))
+		time.AfterFunc(giveWayEvery, s.giveWay)
+	}
 }
 
 func (s *Store) appendFile(name string, data []byte) error {
@@ -211,16 +241,16 @@ func (s *Store) note(name string, size int64, used time.Time) {
 	s.files[name] = file{size, used}
 }
 
-// evict removes the files that were used longest ago until the rest fit the budget.
-func (s *Store) evict() {
-	if s.total <= s.budget {
+// evictTo removes the files that were used longest ago until the rest take so many bytes at most.
+func (s *Store) evictTo(most int64) {
+	if s.total <= most {
 		return
 	}
 	names := slices.SortedFunc(maps.Keys(s.files), func(a, b string) int {
 		return cmp.Or(s.files[a].used.Compare(s.files[b].used), cmp.Compare(a, b))
 	})
 	for _, name := range names {
-		if s.total <= s.budget {
+		if s.total <= most {
 			return
 		}
 		s.removeFile(name)

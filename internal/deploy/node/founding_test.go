@@ -55,7 +55,9 @@ func (s *site) awaitOutcome() (begun bool) {
 func TestFoundersThatCanLeaveNoMarkBeginOnlyIfTold(t *testing.T) {
 	testsize.Long(t)
 	s := newEmptySite(t)
-	for _, found := range []bool{false, true} { // The other way round, the viewer would remember the journal.
+	for _, found := range []bool{false, true, false} {
+		// The viewer must not be the one who prevents it.
+		must.Have(0, os.RemoveAll(filepath.Join(s.member("viewer", pki.Viewer).Home, "founded")))
 		for _, name := range founders {
 			s.startEmpty(s.member(name, pki.Replica).Identity, unwritable(t), found)
 		}

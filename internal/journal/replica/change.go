@@ -103,6 +103,7 @@ func (c *Core) checkChange(change Change, next Roster) error {
 func (c *Core) appendEntry(data []byte) error {
 	e, _ := decodeEntry(data)
 	if e.kind != changeEntry {
+		c.underWay += len(data)
 		return c.raft.Propose(data)
 	}
 	var change Change

@@ -77,12 +77,12 @@ func (c *Core) checkpointIfDue() {
 	}
 	c.store.backups = slices.DeleteFunc(c.store.backups, func(ctx context.Context) bool { return ctx.Err() != nil })
 	stretch := 1
-	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
+	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 && !p.full }) {
 		stretch = transferStretch
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
 	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
-		stretch == 1 && entries > 0 && (c.store.freed || c.isLastChance())
+		entries > 0 && (stretch == 1 && c.store.freed || c.needsLogsRoom())
 	if due && (len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, c.pulls)) {
 		due = c.store.appliedBytes+entries*entryOverhead >= max(c.cfg.MostLogBytes, transferStretch*checkpointBytes)
 	}
@@ -124,6 +124,9 @@ func (c *Core) writeCheckpoint() {
 		c.saving.checkpointing = false
 		if !ok {
 			c.store.freed = c.store.freed || freed
+			if freed && !c.store.droppedAhead {
+				c.dropAhead()
+			}
 			return
 		}
 		before := c.store.savedRoster.Version
@@ -147,15 +150,12 @@ func (c *Core) tidy(deletions []disk.Record, shrink bool) {
 	})
 }
 
-// isLastChance reports whether the log will soon be too long for its checkpoint to fit on the disk.
-// Without one, no deletion could make room.
-func (c *Core) isLastChance() bool {
-	return c.cfg.Disk.Room(c.store.appliedBytes) != nil && c.cfg.Disk.Room(1) == nil
-}
+// needsLogsRoom reports whether the disk is so full that it cannot spare what the log takes.
+func (c *Core) needsLogsRoom() bool { return c.diskFull || c.cramped || c.room < c.store.appliedBytes }
 
 // pulls reports whether a peer is getting on with the checkpoint, or with the long log that has grown behind it.
 func (c *Core) pulls(p *peer) bool {
-	return c.ticks < p.standing.pullsUntil || p.verifying
+	return c.ticks < p.standing.pullsUntil && !p.full || p.verifying
 }
 
 // notePulled follows a peer's first acknowledgement of an entry.
@@ -182,6 +182,7 @@ func (c *Core) spare() []disk.Record {
 // and that also restarts a download which has lost a message.
 func (c *Core) tickTransfers() {
 	for _, p := range c.peers {
+		c.skipLogFor(p)
 		switch {
 		case p.verifying:
 			c.noteHeadway(p)
@@ -364,6 +365,10 @@ func (c *Core) receivePage(p *peer, page *Page) {
 	d := c.download
 	if d == nil || d.writing || d.source != p || page.Checkpoint != offered(d.offer) || page.From != d.next ||
 		page.Download != d.id && page.Download != 0 {
+		return
+	}
+	if c.lacksRoomFor(page) {
+		c.wrote(disk.ErrFull) // The next offer has it try that page again.
 		return
 	}
 	c.writeFor(d, func() []disk.Record { return c.store.placed(page) }, func() {

@@ -73,6 +73,7 @@ type Core struct {
 	store  *store
 	raft   *raft.RawNode
 	saving saving
+	space
 
 	boot      uint64
 	caughtUp  bool
@@ -98,8 +99,6 @@ type Core struct {
 
 	applied, appliedTerm uint64
 	reached              atomic.Uint64 // is raised to an entry before anything shows it
-	diskFull             bool          // the last write was refused
-	cramped              bool          // at the last look, the disk had too little room to take proposals
 	failure              error         // why the replica has stopped for good
 }
 
@@ -114,6 +113,7 @@ type peer struct {
 	format, heard int     // as of its last message, and the tick of that
 	recovering    bool    // likewise
 	full          bool    // likewise
+	lacking       int     // likewise: how much less room it has than plenty
 	writeTicks    int     // likewise
 	log           lineage // likewise
 
@@ -163,6 +163,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	c.reached.Store(c.applied)
 	c.caughtUp = c.alone()
 	c.seatPeers()
+	c.lookForRoom(1)
 	c.doubtBlobs()
 	c.restartRaft()
 	c.timer.hurry(cfg.Random)
@@ -187,6 +188,7 @@ const inflightPages = 4
 func (c *Core) restartRaft() {
 	s := &c.saving
 	s.restarting, s.unapplied = s.pending(), nil
+	c.underWay = 0
 	if !s.restarting {
 		c.store.noteAnew(c.applied)
 	}
@@ -256,8 +258,8 @@ func (c *Core) Tick() {
 	}
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()
-		c.noteRoom(c.cfg.Disk.Room(1))
 	}
+	c.lookForRoom(1)
 	c.watchHeadway()
 	c.tickElection()
 	c.oustOlderLeader()
@@ -268,6 +270,7 @@ func (c *Core) Tick() {
 		c.answerStockQueries()
 	}
 	c.expireRequests()
+	c.refuseUnfit()
 }
 
 // Receive handles a message. The caller vouches for its From field.
@@ -293,7 +296,8 @@ func (c *Core) Receive(m Message) error {
 	}
 	p.format, p.heard = m.Format, c.ticks
 	p.log, p.marked = theirs, max(p.marked, said.marked)
-	p.full, p.writeTicks = said.full != 0, int(min(said.writeTicks, uint64(stuckTicks)))
+	p.writeTicks = int(min(said.writeTicks, uint64(stuckTicks)))
+	p.hearRoom(said)
 	c.learnCommit(theirs.rosters.at)
 	if !c.admit(p, m) {
 		return nil
@@ -374,7 +378,7 @@ func (c *Core) addressed(to *peer, m Message) Message {
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
 	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
-	own.poll = c.pollWordFor(to)
+	own.poll, own.room = c.pollWordFor(to), c.toldRoom()
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}
@@ -410,6 +414,8 @@ func (c *Core) collect() {
 func (c *Core) handle(ready raft.Ready) {
 	if c.raft.BasicStatus().RaftState == raft.StateLeader {
 		c.found()
+	} else {
+		c.underWay = 0
 	}
 	for _, m := range ready.Messages {
 		switch m.GetTo() {
@@ -482,6 +488,7 @@ func (c *Core) apply(e *raftpb.Entry) {
 	c.reached.Store(e.GetIndex())
 	c.applied, c.appliedTerm = e.GetIndex(), e.GetTerm()
 	c.store.appliedBytes += len(e.GetData())
+	c.underWay = max(c.underWay-len(e.GetData()), 0)
 	if e.GetType() == raftpb.EntryConfChange {
 		c.applyChange(e)
 		return
@@ -496,7 +503,7 @@ func (c *Core) apply(e *raftpb.Entry) {
 		var freed bool
 		result, freed = c.store.blobs.dropAfter(func() any { return c.cfg.Machine.Apply(p.body) })
 		if freed {
-			c.store.freed = true
+			c.store.freed, c.store.droppedAhead = true, false
 		}
 	case blobEntry:
 		c.store.blobs.add(p.body)

@@ -47,9 +47,12 @@ func TestDroppedBlobsLeaveEveryDisk(t *testing.T) {
 				t.Fatalf("replica %d: holding blob %d is %t", i, k, held)
 			}
 		}
-		if size := must.Have(os.Stat(filepath.Join(m.dir, replica.FileName))).Size(); size > 1<<20 {
-			t.Errorf("replica %d still takes %d bytes", i, size)
-		}
+		c.retry(func() error { // The file is copied beside the writes.
+			if size := must.Have(os.Stat(filepath.Join(m.dir, replica.FileName))).Size(); size > 1<<20 {
+				return fault.Unavailablef("replica %d still takes %d bytes", i, size)
+			}
+			return nil
+		})
 	}
 	if c.members[2].machine.restores() < 2 {
 		t.Error("the replica that was away got no checkpoint")

@@ -4,27 +4,33 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // smallDisk mounts a small file system, and returns a function that leaves it without a free byte.
-func smallDisk(t *testing.T) (dir string, fill func() (empty func())) {
+func smallDisk(t *testing.T) (dir string, fill func() (empty func())) { return diskOf(t, 16) }
+
+func diskOf(t *testing.T, mebibytes int) (dir string, fill func() (empty func())) {
 	t.Helper()
 	dir = t.TempDir()
-	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size=16m"); err != nil {
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%dm", mebibytes)); err != nil {
 		t.Skipf("cannot mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	ballast := filepath.Join(dir, "ballast")
 	return dir, func() func() {
-		if err := os.WriteFile(ballast, make([]byte, 16<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		if err := os.WriteFile(ballast, make([]byte, mebibytes<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
 			t.Fatalf("filling the disk gave %v", err)
 		}
 		return func() { check(t, os.Remove(ballast)) }
@@ -94,5 +100,84 @@ func TestADeletionMakesRoomInAFullJournal(t *testing.T) {
 			c.propose(0, "drop "+string(hash[:]))
 		}
 		c.retry(func() error { return node.PutBlobs(t.Context(), blobs[saved:saved+1]) })
+	}
+}
+
+// The journal fills some of the disks, by uploads or by small runs, and other files take all that is left of those.
+func TestFullDisksRefuseWritesAndNothingElse(t *testing.T) {
+	testsize.Long(t)
+	for _, c := range []struct{ replicas, small int }{{1, 1}, {3, 1}, {3, 2}, {3, 3}} {
+		for _, mebibytes := range []int{5, 7, 12} {
+			for load, blobSize := range map[string]int{"uploads": 100 << 10, "small runs": 1500} {
+				t.Run(fmt.Sprintf("%d of %d with %d MiB and %s", c.small, c.replicas, mebibytes, load), func(t *testing.T) {
+					t.Parallel()
+					fillAndFree(t, c.replicas, c.small, mebibytes, blobSize)
+				})
+			}
+		}
+	}
+}
+
+func fillAndFree(t *testing.T, replicas, small, mebibytes, blobSize int) {
+	dirs, fills := make([]string, small), make([]func() func(), small)
+	for i := range dirs {
+		dirs[i], fills[i] = diskOf(t, mebibytes)
+	}
+	c := newCluster(t, "full", replicas)
+	for i := range replicas {
+		if i < small {
+			c.members[i].dir = dirs[i]
+		}
+		c.start(i)
+	}
+	last := replicas - 1
+	for i := range replicas {
+		c.read(i)
+	}
+	c.propose(last, "first")
+	blobs, node := randomBlobs(mebibytes<<20/blobSize, blobSize), c.members[last].node()
+	sent := 0
+	for refusals := 0; sent < len(blobs) && refusals < 3; {
+		upload := blobs[sent:min(sent+64, len(blobs))]
+		missing := slices.DeleteFunc(slices.Clone(upload), func(blob []byte) bool { return node.HasBlob(sha256.Sum256(blob)) })
+		if err := node.PutBlobs(t.Context(), missing); err == nil {
+			sent, refusals = sent+len(upload), 0
+		} else if errors.Is(err, disk.ErrFull) {
+			refusals++
+		}
+	}
+	if refused := sent < len(blobs); refused != (2*small > replicas) {
+		t.Fatalf("%d of %d blobs were saved", sent, len(blobs))
+	}
+	var empties []func()
+	for _, fill := range fills {
+		empties = append(empties, fill())
+	}
+
+	// A full minority falls behind, and a client then turns to the others.
+	anywhere := func(request func(*replica.Node) error) {
+		c.retry(func() error {
+			last = (last + 1) % replicas
+			return request(c.members[last].node())
+		})
+	}
+	anywhere(func(n *replica.Node) error { return n.Barrier(t.Context()) })
+	anywhere(func(n *replica.Node) error { return n.Backup(t.Context(), io.Discard) })
+	for some := range slices.Chunk(blobs[:min(sent+64, len(blobs))], len(blobs)/8) {
+		drop := "drop "
+		for _, blob := range some {
+			hash := sha256.Sum256(blob)
+			drop += string(hash[:])
+		}
+		anywhere(func(n *replica.Node) error {
+			_, err := n.Propose(t.Context(), []byte(drop))
+			return err
+		})
+	}
+	for _, empty := range empties {
+		empty()
+	}
+	for i, m := range c.members {
+		c.retry(func() error { return m.node().PutBlobs(t.Context(), blobs[i:i+1]) })
 	}
 }

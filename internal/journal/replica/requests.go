@@ -94,10 +94,8 @@ func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
 		return
 	}
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
-	err := c.cfg.Disk.Room(len(body))
-	c.noteRoom(err)
-	if machine, ok := c.cfg.Machine.(Deleting); err != nil && (!ok || kind != commandEntry || !machine.Deletes(body)) {
-		done(nil, c.refusal(err))
+	if err := c.checkRoom(kind, body); err != nil {
+		done(nil, err)
 		return
 	}
 	c.enqueue(kind, body, done)
@@ -147,8 +145,7 @@ func (c *Core) submitRequests() {
 		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
 		}
-		mayPropose := c.caughtUp || p.kind == markerEntry && !c.isEarly(p.kind)
-		if (lost || unanswered) && mayPropose && (!held || p.kind != commandEntry) {
+		if (lost || unanswered) && c.maySubmit(state.Lead, p) && (!held || p.kind != commandEntry) {
 			p.sent = now
 			c.submit(state.Lead, p)
 		}
@@ -162,6 +159,11 @@ func (c *Core) submitRequests() {
 			}
 		}
 	}
+}
+
+// maySubmit applies points 6, 11 and 23 to a proposal of this replica's own.
+func (c *Core) maySubmit(leader uint64, p *proposal) bool {
+	return (c.caughtUp || p.kind == markerEntry) && !c.isEarly(p.kind) && (leader != c.id || c.fits(p.data))
 }
 
 // leaderLacks returns a test of whether the log has reached the present term without an earlier attempt of a proposal.
@@ -219,7 +221,7 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 		return nil
 	}
 	vetted := c.vet(p, f.Entry)
-	if vetted == nil || e.kind == changeEntry && !c.mayDecide(vetted) {
+	if vetted == nil || !c.fits(vetted) || e.kind == changeEntry && !c.mayDecide(vetted) {
 		return nil
 	}
 	a.serials[e.serial] = true
@@ -304,6 +306,8 @@ func (c *Core) unavailable() error {
 		return fault.Unavailablef("journal replica %s", c.peers[foreign].foreign).WithFix(foreignFix)
 	case c.diskFull:
 		return fault.Unavailablef("journal replica %s cannot write: %w", name, disk.ErrFull).WithFix("free some space")
+	case !c.mostHaveRoom(1):
+		return fault.Unavailablef("journal replica %s cannot write: %w", name, errMostFull).WithFix("free some space")
 	case !c.caughtUp:
 		return fault.Unavailablef("journal replica %s has not caught up since it started", name).
 			WithFix("it needs a majority of the replicas that have, or else every replica running")

@@ -138,7 +138,7 @@ func (c *Core) writeLog(w *logWrite) {
 	if w.download != nil {
 		change, restore = c.installation(w.hard, w.download)
 	}
-	c.writeAnd(change.batch, restore, func(ok bool) {
+	then := func(ok bool) {
 		c.saving.current = nil
 		if ok {
 			c.stopOn(change.done())
@@ -151,7 +151,12 @@ func (c *Core) writeLog(w *logWrite) {
 		c.saving.next = nil
 		c.restartRaft()
 		c.abandonUnsaved()
-	})
+	}
+	if c.leavesToOthers(w.entries) {
+		then(c.wrote(disk.ErrFull))
+	} else {
+		c.writeAnd(change.batch, restore, then)
+	}
 }
 
 // saved lets go what has waited for a write.
@@ -220,14 +225,7 @@ func (c *Core) wrote(err error) bool {
 	case !full:
 		c.stopOn(err)
 	}
+	c.lookForRoom(1)
 	c.diskFull = full
 	return err == nil
-}
-
-// noteRoom takes the disk's answer to whether it has room.
-func (c *Core) noteRoom(err error) {
-	if err != nil && !c.cramped {
-		c.cfg.Log.Error("the journal refuses writes", "error", err)
-	}
-	c.cramped = err != nil
 }

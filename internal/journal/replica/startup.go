@@ -253,6 +253,7 @@ func (c *Core) mark() {
 		if err == nil {
 			c.caughtUp, c.marked = true, c.applied
 			c.cfg.Log.Info("the replica has caught up", "applied", c.applied)
+			c.greetAll() // A full follower goes by this, and would otherwise hear it a second later.
 		}
 	})
 }

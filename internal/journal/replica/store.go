@@ -37,7 +37,7 @@ const (
 	logPrefix     = "2/log/"
 	statePrefix   = "3/state/"
 	swappedPrefix = "3/swapped/"
-	blobPrefix    = "4/blob/"
+	blobPrefix    = disk.SealedPrefix + "blob/"
 )
 
 // keptCheckpoints is how many checkpoints back the log reaches in memory, for followers that lag.
@@ -89,6 +89,7 @@ type store struct {
 	backups []context.Context
 
 	freed        bool // something was deleted since the checkpoint
+	droppedAhead bool // its blobs are gone from the disk already
 	appliedBytes int  // since the checkpoint
 }
 

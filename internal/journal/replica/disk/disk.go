@@ -29,8 +29,8 @@ type Disk interface {
 	Scan(from string, visit func(key string, value []byte) bool) error
 	// Keys lists, in order, the keys that start with prefix. It does not read large values.
 	Keys(prefix string) ([]string, error)
-	// Room returns ErrFull unless a write of about this many bytes would leave some space.
-	Room(bytes int) error
+	// Room returns how many bytes may be written, so that all records can still be changed or deleted afterwards.
+	Room() int
 	// Shrink gives the space of deleted records back, if that is worth it. Writes go on meanwhile.
 	Shrink() error
 	// Verify reads every record, and returns ErrDamaged if one has changed or is missing.

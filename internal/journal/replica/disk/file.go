@@ -59,6 +59,8 @@ type File struct {
 	keys keySet
 	// newest is the last transaction that was committed. bbolt falls back to the one before if its header is damaged.
 	newest atomic.Int64
+	// end is where its pages end, and owed the sum of owedFor over its records.
+	end, owed atomic.Int64
 }
 
 // Create makes a new file, which appears under its name only once fill has succeeded.
@@ -81,7 +83,7 @@ func Create(path string, fill func(Disk) error) error {
 func Open(path string) (*File, error) {
 	f := &File{path: atomicfile.Target(path)}
 	err := guard(func() (err error) {
-		if err := verify(path, &f.keys); err != nil {
+		if err := verify(path, f); err != nil {
 			return err
 		}
 		f.db, err = openBolt(path, false)
@@ -104,7 +106,7 @@ func Copy(from, to string) error {
 			return err
 		}
 		defer func() { _ = db.Close() }()
-		if err := cmp.Or(verify(from, &keySet{}), os.MkdirAll(filepath.Dir(to), 0o700)); err != nil {
+		if err := cmp.Or(verify(from, new(File)), os.MkdirAll(filepath.Dir(to), 0o700)); err != nil {
 			return err
 		}
 		return db.View(func(tx *bbolt.Tx) error { return tx.CopyFile(to, 0o600) })
@@ -161,6 +163,7 @@ func (f *File) Write(batch []Record) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	var id int
+	var owed int64
 	err := guard(func() error {
 		// Not Update: after a panic, that walks the damaged tree in a goroutine beyond the guard's reach.
 		tx, err := f.db.Begin(true)
@@ -175,7 +178,8 @@ func (f *File) Write(batch []Record) error {
 		if tx.Bucket(recordsBucket) == nil && !f.keys.empty() {
 			return errNoRecords
 		}
-		if err := store(tx, batch); err != nil {
+		owed, err = store(tx, batch)
+		if err != nil {
 			return err
 		}
 		f.db.AllocSize = min(max(int(tx.Size()/2), leastGrowth), mostGrowth)
@@ -189,10 +193,21 @@ func (f *File) Write(batch []Record) error {
 	}
 	f.newest.Store(int64(id))
 	f.keys.follow(batch)
+	f.owed.Add(owed)
+	f.noteEnd()
 	if f.missed != nil {
 		f.missed = append(f.missed, batch...)
 	}
 	return nil
+}
+
+// noteEnd follows a change of the file's pages.
+func (f *File) noteEnd() {
+	_ = f.read(func(tx *bbolt.Tx) error { // A file that cannot be read fails at its next use.
+		f.end.Store(tx.Size())
+		return nil
+	})
+	f.hold()
 }
 
 var (
@@ -218,29 +233,30 @@ func outOfSpace(err error) bool {
 		})
 }
 
-func store(tx *bbolt.Tx, batch []Record) error {
+// store returns how much more the file then owes.
+func store(tx *bbolt.Tx, batch []Record) (owed int64, _ error) {
 	bucket, err := tx.CreateBucketIfNotExists(recordsBucket)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	total := bucket.Sequence()
 	for _, r := range batch {
 		key := []byte(r.Key)
-		removed, err := remove(bucket, key)
+		removed, size, err := remove(bucket, key)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		total ^= removed
+		total, owed = total^removed, owed-owedFor(r.Key, size)
 		if r.Value == nil {
 			continue
 		}
 		sum := checksum(key, r.Value)
-		total ^= sum
+		total, owed = total^sum, owed+owedFor(r.Key, checksumSize+len(r.Value))
 		if err := insert(bucket, key, append(binary.BigEndian.AppendUint64(nil, sum), r.Value...)); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return bucket.SetSequence(total)
+	return owed, bucket.SetSequence(total)
 }
 
 func insert(bucket *bbolt.Bucket, key, stored []byte) error {
@@ -254,16 +270,16 @@ func insert(bucket *bbolt.Bucket, key, stored []byte) error {
 	return own.Put(largeKey, stored)
 }
 
-// remove deletes a record and returns its checksum, or 0 if there was none.
-func remove(bucket *bbolt.Bucket, key []byte) (uint64, error) {
+// remove deletes a record and returns its checksum and its stored size, which are 0 if there was none.
+func remove(bucket *bbolt.Bucket, key []byte) (sum uint64, size int, _ error) {
 	stored := lookUp(bucket, key)
 	switch {
 	case stored == nil:
-		return 0, nil
+		return 0, 0, nil
 	case len(stored) <= largeValue:
-		return binary.BigEndian.Uint64(stored), bucket.Delete(key)
+		return binary.BigEndian.Uint64(stored), len(stored), bucket.Delete(key)
 	default:
-		return binary.BigEndian.Uint64(stored), bucket.DeleteBucket(key)
+		return binary.BigEndian.Uint64(stored), len(stored), bucket.DeleteBucket(key)
 	}
 }
 

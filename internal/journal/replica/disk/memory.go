@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -13,6 +14,7 @@ type Memory struct {
 	records  map[string][]byte
 	sorted   []string // its keys, or nil if they have to be sorted anew
 	size     int
+	owed     int // the part of that which is not sealed
 	capacity int
 }
 
@@ -25,7 +27,7 @@ func NewMemory() *Memory {
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{records: maps.Clone(m.records), size: m.size, capacity: math.MaxInt}
+	return &Memory{records: maps.Clone(m.records), size: m.size, owed: m.owed, capacity: math.MaxInt}
 }
 
 // Limit leaves this many bytes free.
@@ -48,7 +50,11 @@ func (m *Memory) Write(batch []Record) error {
 	}
 	m.sorted = nil
 	for _, r := range batch {
-		m.size += len(r.Value) - len(m.records[r.Key])
+		growth := len(r.Value) - len(m.records[r.Key])
+		m.size += growth
+		if !strings.HasPrefix(r.Key, SealedPrefix) {
+			m.owed += growth
+		}
 		if r.Value == nil {
 			delete(m.records, r.Key)
 		} else {
@@ -83,14 +89,11 @@ func (m *Memory) Keys(prefix string) (keys []string, err error) {
 	return keys, err
 }
 
-// Room implements Disk.
-func (m *Memory) Room(bytes int) error {
+// Room implements Disk, as a File would with one page for its reserve.
+func (m *Memory) Room() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.size+bytes > m.capacity {
-		return ErrFull
-	}
-	return nil
+	return max(m.capacity-m.size-m.owed-pageSize, 0) / amplification
 }
 
 // Shrink implements Disk.

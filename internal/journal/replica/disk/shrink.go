@@ -18,16 +18,16 @@ const copyBytes = 32 << 20
 func (f *File) Shrink() error {
 	f.shrinking.Lock()
 	defer f.shrinking.Unlock()
+	draft := f.path + ".shrunk"
+	_ = os.Remove(draft) // A crash may have left one.
 	info, err := os.Stat(f.path)
 	free := f.freeBytes()
 	if err != nil || 4*int64(free) < info.Size() {
 		return err
 	}
-	if Room(f.path, (int(info.Size())-free)/amplification) != nil { // The copy would take the room of other writes.
+	if Room(f.path, int(info.Size())-free) != nil { // The copy would take the room of other writes.
 		return nil
 	}
-	draft := f.path + ".shrunk"
-	_ = os.Remove(draft) // A crash may have left one.
 	defer func() { _ = os.Remove(draft) }()
 	smaller, err := openBolt(draft, false)
 	if err != nil {
@@ -68,7 +68,8 @@ func pack(db *bbolt.DB, batch []Record) error {
 			return err
 		}
 		bucket.FillPercent = 1
-		return store(tx, batch)
+		_, err = store(tx, batch)
+		return err
 	})
 }
 
@@ -86,5 +87,6 @@ func (f *File) changeOver(smaller *bbolt.DB, whole bool) (unused *bbolt.DB, err 
 	unused, f.db = f.db, smaller
 	f.newest.Store(0) // The new file counts its transactions anew.
 	f.replacing.Unlock()
+	f.noteEnd()
 	return unused, atomicfile.SyncFolder(filepath.Dir(f.path))
 }

@@ -42,8 +42,8 @@ func verifyLength(path string) error {
 	return nil
 }
 
-// verify reads the whole file without changing it, and notes the keys that it finds.
-func verify(path string, found *keySet) error {
+// verify reads the whole file without changing it, and notes in a File what it finds.
+func verify(path string, found *File) error {
 	if err := verifyLength(path); err != nil {
 		return err
 	}
@@ -60,6 +60,9 @@ func verify(path string, found *keySet) error {
 	if err := verifyHeaders(file); err != nil {
 		return err
 	}
+	if err := readInOrder(file); err != nil {
+		return err
+	}
 	return db.View(func(tx *bbolt.Tx) error {
 		if info, err := os.Stat(path); err != nil || info.Size() < tx.Size() {
 			return errors.Join(err, fmt.Errorf("%w: it is cut short", ErrDamaged))
@@ -67,11 +70,25 @@ func verify(path string, found *keySet) error {
 		if err := verifyTree(file, uint64(tx.Cursor().Bucket().Root()), tx.Size()); err != nil {
 			return err
 		}
-		return verifyRecords(tx, func(key, _ []byte) error {
-			found.add(key)
+		found.end.Store(tx.Size())
+		return verifyRecords(tx, func(key, value []byte) error {
+			found.keys.add(key)
+			found.owed.Add(owedFor(string(key), checksumSize+len(value)))
 			return nil
 		})
 	})
+}
+
+// readInOrder brings the rest of a file into the system's cache. The checks go by the order of the keys, and would
+// wait for the disk once for each page.
+func readInOrder(file *os.File) error {
+	for buffer := make([]byte, 256<<10); ; {
+		if _, err := file.Read(buffer); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // verifyHeaders demands that both headers are whole. If the newer one is damaged,

@@ -1,0 +1,11 @@
+# A replica started slowly after a power cut
+
+Found by: a run on 96 machines, whose replicas took 7, 12 and 27 s to start with journals of 311 MB.
+
+**Cause.** A replica checks every record at its start, in the order of the keys and through a map on which bbolt turns reading ahead off. With nothing cached, that is one wait for the disk for each 4 KiB.
+
+**Fix.** It first reads the file once in order.
+
+**Test.** `BenchmarkStartWithNothingCached`, with 300 MB on a busy machine's virtual disk, and three starts each. A start took 11.4 s before, while reading the file in order took 1.3 s. It now takes 0.32 s, beside 0.48 s.
+
+**Cost.** One more copy of a file that is cached already. It gains nothing if the file is larger than the memory that can cache it.
