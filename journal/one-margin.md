@@ -25,6 +25,8 @@
 
 **Where the order still matters.** A saved lag outlasts any amendment, since only evidence lifts it. So a lag that was saved under a date with a thin margin stays when the step moves to a better date, while in the other order there is none. The seeded test therefore moves the step into a thinner margin and between equal ones, and not out of one.
 
+**Left open.** A jumping source that is not registered counts with the present mean users, which small newcomers lower: `TestNewcomersHideNoStrangersJump` is expected to fail. The mean at its most was rejected, since a record that began with three large rows would then object to any stranger. A lack is held against the first seed's forecast alone. The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80.
+
 **A wrong guess.** The first version of that test passed because its rows lacked `software`, so that every phase was `undecided`. It now counts how many records were open, turned and lagged.
 
 **Cost.** Where stated users have fallen and somebody fails, the gate always reads those phases' verdicts. A step on another date compares the logs again if that date leaves less margin. Once stated users have changed, a report at the gate needs a coordinator for its seal, once for each state. `observe` and `watch` know the earlier plans but not the earlier counts, so the gate can find a lag that they did not.

@@ -12,4 +12,4 @@ Found by: two testers, with captures and servers of their own.
 
 **Cost.** If a large source that jumped, or a server that departed, is gone for good, the step needs a reason.
 
-**Left open.** Sites that share an address are not told apart. A source that sends no signals is taken for calm if it asks only once at another site, after the capture of its own has stopped.
+**Left open.** Sites that share an address are not told apart. A source that sends no signals is taken for calm if it asks only once at another site, after the capture of its own has stopped: `TestOneQueryAtAnotherSiteLiftsNoJump` is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	resolvers "halvard.example/rollcall/internal/population"
@@ -272,4 +273,13 @@ func TestLuckIsWeighedOnTheOneMargin(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A source that is not registered counts with the users of a mean resolver, which small newcomers lower.
+func TestNewcomersHideNoStrangersJump(t *testing.T) {
+	rows := "id,users\n"
+	for i := range 200 {
+		rows += fmt.Sprintf("new%d,0\n", i)
+	}
+	known.Issue(t, inBothOrders(t, func(record) {}, jumping(newAt), updating(rows)), errOrder)
 }

@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
@@ -120,4 +122,22 @@ func TestTheRunsNamesOfKeysCount(t *testing.T) {
 	f.Tags, f.Servers = nil, f.Servers[:1]
 	served[0].Store(switchAt - 1)
 	f.expect(t, "north signers: stale")
+}
+
+var errCalm = errors.New("the jump is taken for over")
+
+// Both sites have one address, and the bank sends no signals.
+func TestOneQueryAtAnotherSiteLiftsNoJump(t *testing.T) {
+	f := watchingTraffic(t)
+	f.capture("north", switchAt, hour, map[string]int64{bank: 60})
+	if !f.stands(t) {
+		t.Fatal("there is no jump")
+	}
+	f.forget("north")
+	f.capture("south", switchAt+hour, 12*hour, map[string]int64{bank: day, campus: 3 * hour, stranger: 3 * hour})
+	var err error
+	if !f.stands(t) {
+		err = errCalm
+	}
+	known.Issue(t, err, errCalm)
 }
