@@ -8,6 +8,6 @@ Found by: a test of the operator's tools, on real processes.
 
 **Fix.** A restore leaves a mark of its own, which the replica replaces once it has caught up. It is refused if its member, or any replica or coordinator that answers, remembers that the journal has run.
 
-**Test.** `TestAClusterThatHasRunTakesNoRestore`.
+**Test.** `TestARestoredReplicaKnowsThatItsJournalHasBegun`.
 
 **Cost.** A new cluster whose replicas were started by mistake before the restore needs `cluster init` again.

@@ -50,19 +50,7 @@ func TestARestoredReplicaKnowsThatItsJournalHasBegun(t *testing.T) {
 	if !must.Have(config.Load(file)).Founded() {
 		t.Error("it would begin empty if its volume were not mounted")
 	}
-}
-
-func TestAClusterThatHasRunTakesNoRestore(t *testing.T) {
-	t.Parallel()
-	first, site := t.TempDir(), t.TempDir()
-	backup := filepath.Join(t.TempDir(), "backup")
-	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
-	start(t, "backup", backup, "--data", first).expect(t, 0)
-	start(t, "cluster", "init", site, "--replica", silent(t), "--coordinator", silent(t)).expect(t, 0)
-	file := filepath.Join(site, "members", "replica-1", "cluster.json")
-	for range 2 {
-		start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 0)
-	}
+	start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 0)
 	must.Have(0, must.Have(config.Load(file)).NoteFounded()) // as its replica does once it has caught up
 	start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 3)
 }

@@ -45,7 +45,8 @@ func TestOutgrownFoundersListenForTheOthers(t *testing.T) {
 	}
 }
 
-func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
+// reimagedFounders come back from before D joined them, and a step was saved.
+func reimagedFounders(t *testing.T, listen int) *script {
 	s := newScript(t, "ABC")
 	images := map[string]*disk.Memory{}
 	for name, a := range s.actors {
@@ -54,10 +55,15 @@ func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
 	s.admit("A", "D", "ABCD")
 	s.run("ABCD")
 	s.save("A", "step", "ABCD")
-	s.listen = replica.ListenTicks
+	s.listen = listen
 	for _, name := range s.members {
 		s.boot(name, images[name])
 	}
+	return s
+}
+
+func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
+	s := reimagedFounders(t, replica.ListenTicks)
 	s.pass(20, "ABC", "ABC")
 	if s.read("A", "ABC").ok {
 		t.Error("violation: A answers without the step")
@@ -69,17 +75,7 @@ func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
 // A program from before 2c2f673d neither listens nor heeds a call, so it is as if none came. Nothing that a later
 // release does can reach it.
 func TestImagesOfFoundersThatHearNoCallBeginNoSecondHistory(t *testing.T) {
-	s := newScript(t, "ABC")
-	images := map[string]*disk.Memory{}
-	for name, a := range s.actors {
-		images[name] = a.disk.Clone()
-	}
-	s.admit("A", "D", "ABCD")
-	s.run("ABCD")
-	s.save("A", "step", "ABCD")
-	for _, name := range s.members {
-		s.boot(name, images[name])
-	}
+	s := reimagedFounders(t, 0)
 	s.run("ABC")
 	forked := errors.New("the images have saved a command, without the step")
 	var wrong error
