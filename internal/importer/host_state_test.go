@@ -2,14 +2,12 @@ package importer_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
@@ -131,19 +129,30 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 	}
 }
 
-// By its own clock the hold-down ends half a day before the switch, and in truth a day after it.
+// A hold-down that ends on day 59.5 by its own clock does so a day after the switch.
 func TestAClockFromAnotherRowCorrectsAHoldDown(t *testing.T) {
 	p := rolloverPlan(t)
 	p.Zone.InceptionOffset = 4 * input.Day
-	own := must.Have(population.Parse("own.csv", []byte("id,software,clock_offset\na,bind,-36h")))
-	roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
-	files := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: stateRow(t, bindCopy(39.5, 59.5), 40, "")}}}
-	pop, _, err := roster.Revise(t.Context(),
-		population.Revision{Update: []population.Source{{Name: "copy.csv", Data: files.CSV()}}, Now: onDay(40)})
-	var wrong error
-	validates := errors.New("it validates after the switch")
-	if lastPhase(t, p, must.Have(pop, err)).Validates > 0 {
-		wrong = validates
+	const clock = "id,clock_offset\na,-36h"
+	copyWith := func(ends float64, set string) string {
+		cells := stateRow(t, bindCopy(39.5, ends), 40, set)
+		return string((&importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}).CSV())
 	}
-	known.Issue(t, wrong, validates)
+	for i, c := range []struct {
+		first, update string
+		validates     bool
+	}{
+		{clock, copyWith(59.5, ""), false},
+		{copyWith(59.5, ""), clock, false},
+		{clock, copyWith(57.5, ""), true},
+		{clock, copyWith(57.5, "clock_offset=-36h"), true},
+	} {
+		own := must.Have(population.Parse("own.csv", []byte(c.first)))
+		roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
+		update := []population.Source{{Name: "news.csv", Data: []byte(c.update)}}
+		pop, _, err := roster.Revise(t.Context(), population.Revision{Update: update, Now: onDay(40)})
+		if last := lastPhase(t, p, must.Have(pop, err)); (last.Validates > 0) != c.validates {
+			t.Errorf("record %d: %d validate", i, last.Validates)
+		}
+	}
 }

@@ -200,7 +200,7 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	return err
 }
 
-// missedBy returns the signals of a row's other spellings and neighbours, and for a prefix those of the strangers in it.
+// missedBy returns the signals of the other rows of a source, and for a prefix those of the strangers in it.
 func (m *signalMatcher) missedBy(id string) (missed facts.Set, _ error) {
 	ids, err := m.rowsOf(&m.known, id)
 	strangers := slices.DeleteFunc(slices.Clone(m.within[PrefixIn(id)]), func(id string) bool {

@@ -19,7 +19,7 @@ No format changes: looks and candidates can say all this.
 
 **What failed.** The first version took a lone key that was trusted after the switch for a late one. Two round trips then failed falsely, because the state had been made anew. That is now a candidate.
 
-**Left.** A `clock_offset` that comes in another row than the import's does not correct the file's times. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
+**Left.** From another row than the import's, only one plain `clock_offset` that is behind corrects a hold-down (`facts/clock.go`). A drift or a drawn offset must be given to the import. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
 
 **Tests.** `internal/importer/host_state_test.go`.
 
