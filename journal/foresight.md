@@ -17,3 +17,5 @@
 - A test goes through the World's fields by reflection. Any that is no list must be the same for two plans with different futures, so the next such value fails at once.
 
 **What this does not give.** The lists, such as the sets and the hazards, still run to the plan's end, and a rule can index past its second. That is guarded only by tests. `TestAPhaseIsTheSameWithoutAFutureAndWithAny` strips all of a plan's future, and compares that with a future in which half of all that can happen does. Its inputs have clocks near the signatures' margins and sites that are close together, which the older generators seldom drew together. Before the change, 6 of 250 such inputs had two results under one key. After it, none of 500 had.
+
+Nor does it reach the engine. Within the hour, the new bound on the work of replays had read the future in three ways, and one made an early seal differ from a late one. A tester found them. The random inputs here seldom have a margin so thin that the bound matters.

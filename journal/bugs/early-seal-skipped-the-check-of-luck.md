@@ -10,7 +10,7 @@ Found by: a tester who compared slow plays with quick ones on the real program (
 
 The same reading found that a further lottery replayed the largest resolvers for every phase once any phase had a drop, a later one included. Phases before the first drop now keep the records' own judgement.
 
-A record that the alarm has stopped goes on with `amend --new-model`.
+A record that the alarm has stopped goes on with `amend --new-model`. That was tried with a rehearsal and a real rollover, both stranded by 42831560 itself. The real one lists a turn for a phase that had no report before.
 
 **Tests.** `TestAnEarlySealIsCheckedForLuck`, and `TestEarlySealsEqualLateOnes` on random inputs.
 
