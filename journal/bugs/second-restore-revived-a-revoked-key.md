@@ -6,8 +6,10 @@ Found by: a test of the operator's tools, on real processes.
 
 **Cause.** A restore refused only peers that were at work. It could not go by `founded`, since it left the same mark itself and must be safe to repeat.
 
-**Fix.** A restore leaves a mark of its own, which the replica replaces once it has caught up. It is refused if its member, or any replica or coordinator that answers, remembers that the journal has run.
+**Fix.** A restore leaves a mark of its own, which the replica changes once the journal has run. A member with that later mark takes no restore.
+
+**Wrong guess.** We first refused a restore if any member remembered a journal. That also refused a new cluster whose units had been started before the restore, as `TestNoReplicaStartsEmptyAfterAKilledRestore` showed. A mark cannot tell that such a journal held nothing.
 
 **Test.** `TestARestoredReplicaKnowsThatItsJournalHasBegun`.
 
-**Cost.** A new cluster whose replicas were started by mistake before the restore needs `cluster init` again.
+**Still open.** Another cluster's backup is still taken by a cluster that was never restored, or whose members' folders were replaced too. The guide asks for a new `cluster init`.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 )
@@ -21,36 +22,60 @@ func (m *Member) mark() string {
 	return m.Identity.Cluster()
 }
 
-// restoredOnly ends the mark of a journal that has been restored, and has yet to run.
-const restoredOnly = " restored"
+// The mark of a journal that was restored has one of these endings, by whether it has run since.
+const restored, resumed = " restored", " resumed"
 
-var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?(` + restoredOnly + `)?$`)
+var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?(` + restored + `|` + resumed + `)?$`)
 
-// Founded reports whether the member's folder has a mark. Any counts that is not plainly another journal's.
+// markIn returns the ending of the mark in a folder. Any mark counts that is not plainly another journal's.
+func (m *Member) markIn(dir string) (ending string, marked bool) {
+	path := filepath.Join(dir, foundedFile)
+	mark, _ := os.ReadFile(path)
+	_, missing := os.Lstat(path)
+	ending, own := strings.CutPrefix(string(mark), m.mark())
+	own = own && slices.Contains([]string{"", restored, resumed}, ending)
+	return ending, dir != "" && missing == nil && (own || !wholeMark.Match(mark))
+}
+
+// Founded reports whether the member's folder has a mark.
 func (m *Member) Founded() bool {
-	mark, _ := os.ReadFile(filepath.Join(m.Home, foundedFile))
-	return m.hasRunBy(m.Home) || m.Home != "" && string(mark) == m.mark()+restoredOnly
+	_, marked := m.markIn(m.Home)
+	return marked
 }
 
 // hasRunBy reports whether the mark in a folder says that the journal has run.
 func (m *Member) hasRunBy(dir string) bool {
-	path := filepath.Join(dir, foundedFile)
-	mark, _ := os.ReadFile(path)
-	_, missing := os.Lstat(path)
-	return dir != "" && missing == nil && (string(mark) == m.mark() || !wholeMark.Match(mark))
+	ending, marked := m.markIn(dir)
+	return marked && ending != restored
+}
+
+// RanSinceRestore reports whether [Member.NoteFounded] has followed [Member.NoteRestored].
+func (m *Member) RanSinceRestore() bool {
+	ending, marked := m.markIn(m.Home)
+	return marked && ending == resumed
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.
-func (m *Member) NoteFounded() error { return m.leaveMark(m.Home, m.mark()) }
+func (m *Member) NoteFounded() error { return m.noteRunIn(m.Home) }
+
+func (m *Member) noteRunIn(dir string) error {
+	switch ending, marked := m.markIn(dir); {
+	case !marked:
+		return m.leaveMark(dir, "")
+	case ending == restored:
+		return m.leaveMark(dir, resumed)
+	}
+	return nil
+}
 
 // NoteRestored is NoteFounded for a journal that has not run yet, so that the restore can be repeated.
-func (m *Member) NoteRestored() error { return m.leaveMark(m.Home, m.mark()+restoredOnly) }
+func (m *Member) NoteRestored() error { return m.leaveMark(m.Home, restored) }
 
-func (m *Member) leaveMark(dir, mark string) error {
-	if dir == "" || m.hasRunBy(dir) {
+func (m *Member) leaveMark(dir, ending string) error {
+	if dir == "" {
 		return nil
 	}
-	return atomicfile.Write(filepath.Join(dir, foundedFile), []byte(mark))
+	return atomicfile.Write(filepath.Join(dir, foundedFile), []byte(m.mark()+ending))
 }
 
 // KeepMemory reads the member's [pki.Memory] from the marks in its own folder and any others, and keeps it there.
@@ -61,7 +86,7 @@ func (m *Member) KeepMemory(others ...string) {
 	}
 	m.Identity.Memory.KeepBy(func() {
 		for _, dir := range dirs {
-			_ = m.leaveMark(dir, m.mark()) // It still remembers for as long as it runs.
+			_ = m.noteRunIn(dir) // It still remembers for as long as it runs.
 		}
 	})
 }

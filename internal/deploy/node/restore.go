@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -14,19 +15,18 @@ import (
 
 // Restore fills the empty data folder of a replica from a backup. The replica
 // must belong to a new cluster, so that two histories never meet: a backup of
-// its own cluster is refused, and so is a cluster whose journal has run.
+// its own cluster is refused, and so is a cluster whose journal is at work,
+// or has been restored and run before.
 func Restore(ctx context.Context, member *config.Member, dir string, backup io.Reader) error {
-	member.KeepMemory()
-	client := wire.NewClient(member.Identity, pki.Replica, pki.Coordinator)
-	defer client.Close()
-	for _, r := range askAll(ctx, client, member.Layout)[:len(member.Replicas)] {
-		if r.Up && !r.Recovering { // A node of `up` does not say so by itself.
-			member.Identity.Memory.Learn(r.Name)
-		}
+	if member.RanSinceRestore() {
+		return fault.Refusedf("the cluster was restored before, and has run since").
+			WithFix("restore into a new cluster, or else the keys that this one has revoked would count again")
 	}
-	if memory := &member.Identity.Memory; memory.Known() {
-		return fault.Refusedf("the cluster already has a history of its own, as %s knows",
-			append(memory.Tellers(), member.Identity.Name)[0]).
+	client := wire.NewClient(member.Identity, pki.Replica)
+	defer client.Close()
+	others := askAll(ctx, client, config.Layout{Replicas: member.Replicas})
+	if i := slices.IndexFunc(others, func(r selfReport) bool { return r.Up && !r.Recovering }); i >= 0 {
+		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}
 	if err := replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore()); err != nil {
