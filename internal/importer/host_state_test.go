@@ -2,12 +2,14 @@ package importer_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
@@ -138,21 +140,25 @@ func TestAClockFromAnotherRowCorrectsAHoldDown(t *testing.T) {
 		cells := stateRow(t, bindCopy(39.5, ends), 40, set)
 		return string((&importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}).CSV())
 	}
-	for i, c := range []struct {
-		first, update string
-		validates     bool
-	}{
-		{clock, copyWith(59.5, ""), false},
-		{copyWith(59.5, ""), clock, false},
-		{clock, copyWith(57.5, ""), true},
-		{clock, copyWith(57.5, "clock_offset=-36h"), true},
-	} {
-		own := must.Have(population.Parse("own.csv", []byte(c.first)))
+	validates := func(first, update string) bool {
+		own := must.Have(population.Parse("own.csv", []byte(first)))
 		roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
-		update := []population.Source{{Name: "news.csv", Data: []byte(c.update)}}
-		pop, _, err := roster.Revise(t.Context(), population.Revision{Update: update, Now: onDay(40)})
-		if last := lastPhase(t, p, must.Have(pop, err)); (last.Validates > 0) != c.validates {
-			t.Errorf("record %d: %d validate", i, last.Validates)
-		}
+		news := []population.Source{{Name: "news.csv", Data: []byte(update)}}
+		pop, _, err := roster.Revise(t.Context(), population.Revision{Update: news, Now: onDay(40)})
+		return lastPhase(t, p, must.Have(pop, err)).Validates > 0
 	}
+	if validates(clock, copyWith(59.5, "")) || validates(copyWith(59.5, ""), clock) {
+		t.Error("it validates, although its hold-down ends after the switch")
+	}
+	if !validates(clock, copyWith(57.5, "")) || !validates(clock, copyWith(57.5, "clock_offset=-36h")) {
+		t.Error("it does not validate, although its hold-down ends before the switch")
+	}
+	t.Run("drawn", func(t *testing.T) {
+		var wrong error
+		uncorrected := errors.New("it validates")
+		if validates("id,clock_offset\na,\"{uniform: [-37h, -36h]}\"", copyWith(59.5, "")) {
+			wrong = uncorrected
+		}
+		known.Issue(t, wrong, uncorrected)
+	})
 }
