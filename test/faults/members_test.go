@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -217,12 +216,10 @@ func expectNoStranger(t *testing.T, cluster *rig.Cluster) {
 }
 
 // TestNoWriteWaitsForAChange makes such changes without faults, beside a client that has only its first cluster file.
-// Whichever replica leads, it is removed at some time.
+// Whichever replica leads, it is removed at some time. It runs alone, since any other test would be timed too.
 func TestNoWriteWaitsForAChange(t *testing.T) {
 	const longest = 2 * time.Second
-	t.Parallel()
 	b := newBench(t, "testdata", 1)
-	b.cores = max(runtime.GOMAXPROCS(0), busyCores) // Any other test would be timed too.
 	cluster := b.startCluster(t, evidenceDir(t), 3)
 	own := t.TempDir()
 	check(t, os.CopyFS(own, os.DirFS(filepath.Dir(cluster.Operators[0].File))))

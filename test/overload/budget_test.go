@@ -28,6 +28,7 @@ func reshapedCase(seed uint64) populationtest.Case {
 
 func TestNoFailureIsSureThatAChangeOfASiteMayEnd(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	cutShort(t, reshapedCase)
 }
 
@@ -181,6 +182,7 @@ func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report
 // In these, drops move a pause, a probe, a repair or a clock's lapse across the end of a phase, or save a hold-down.
 func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
 		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
 		1501643: randomCase,

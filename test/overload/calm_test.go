@@ -79,6 +79,7 @@ func watch(t *testing.T, job *engine.Job, from ...enginetest.Item) *watched {
 
 func TestAPlayPassesOverCalms(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for _, resolvers := range []int{500, 20000} { // The second has a sampled census.
 		t.Run(fmt.Sprint(resolvers), func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +131,7 @@ func TestAPlayIsTakenOverInAnyCalm(t *testing.T) {
 // No resolver does anything new on the 60th day.
 func TestNoCalmHidesAStormThatASmallNewSiteBrings(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const arrival = "}, {name: b, from: 60d, share: 90%, udp_per_second: 1, changes: [{at: 60d20m, share: 0%}]}"
 	c := twoStorms(17000) // It has a sampled census.
 	c.Plan = strings.Replace(c.Plan, "tcp_per_second: 2}", "tcp_per_second: 2"+arrival, 1)

@@ -113,6 +113,7 @@ func shareOverTCP(r rehearsal, second int64) float64 {
 // Any bursts at any sites get the plain scheduler's shares, and the same ones with a checkpoint among them.
 func TestRandomBurstsFillConnectionsAlikeWithACheckpoint(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for seed := range *cases {
 		random := rand.New(rand.NewPCG(seed, 4))
 		pick := func(texts ...string) string { return texts[random.IntN(len(texts))] }

@@ -26,6 +26,7 @@ import (
 
 func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var short atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("%d of %d inputs had drops", short.Load(), *cases)
@@ -42,6 +43,7 @@ func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
 
 func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	eachOf(t, storm.Learning, func(t *testing.T, c populationtest.Case, seed uint64) {
 		compareWithPlain(t, jobOf(t, c, seed))
 	})
@@ -49,6 +51,7 @@ func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 
 func TestSitesThatArriveOrChangeEqualThePlainSchedulers(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	kinds := []func(uint64) populationtest.Case{
 		randomCase, randomCase, randomCase,
 		func(seed uint64) populationtest.Case { return populationtest.Sized(seed, 8) },

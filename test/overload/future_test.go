@@ -18,6 +18,7 @@ import (
 // A phase with one key and two results raises an alarm. The engine's own random inputs seldom overload a site.
 func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	eachCase(t, func(t *testing.T, c populationtest.Case, _ uint64) {
 		whole, people := c.Load(t)
 		cutAtSteps(t, whole, people, 1)

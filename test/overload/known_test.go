@@ -16,6 +16,7 @@ import (
 // In each of these, mean rates stay within the limits, and the queries of single seconds do not.
 func TestKnownStormsAreNoGo(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for _, entry := range must.Have(os.ReadDir("testdata")) {
 		t.Run(entry.Name(), func(t *testing.T) {
 			t.Parallel()

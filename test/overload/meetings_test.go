@@ -39,6 +39,7 @@ func restartingAt(second, every int) string {
 
 func TestNeededAllowsForTheMeetingOf(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for name, in := range map[string]populationtest.Case{
 		"unlike caps on the TTL": aroundMeeting("48h", meeting, threes(50, func(i int) string {
 			return fmt.Sprintf("max_ttl: %ds, born: %ds", 1001+i, meeting-50*(1001+i))
@@ -75,6 +76,7 @@ func TestNeededDoesNotAddUpGapsThatWereDrawn(t *testing.T) {
 // Those who got the shorter TTL first are back before the last have got it, so that those seconds have twice the load.
 func TestNeededAllowsForTheOverlapAfterACutOfTheTTL(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for name, steps := range map[string]string{
 		"one cut":  "at: 40s, dnskey_ttl: 38s",
 		"two cuts": "at: 40s, dnskey_ttl: 27s}, {id: again, at: 120s, dnskey_ttl: 25s",

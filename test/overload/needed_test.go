@@ -21,6 +21,7 @@ import (
 // busiest seconds.
 func TestNeededSufficesInPhasesOfAFewSeconds(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const anywhere, bursts, some = 20, 12, 13
 	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
 		p, people := c.Load(t)

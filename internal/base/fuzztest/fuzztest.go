@@ -3,13 +3,15 @@ package fuzztest
 
 import (
 	"runtime/metrics"
+	"syscall"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 )
 
-// The budget for one input. The time is generous, because tests share their machine.
+// The budget for one input. The time is that of the processors, since a busy machine may keep a test waiting.
 const (
 	maxTime      = 10 * time.Second
 	maxAllocated = 512 << 20
@@ -19,13 +21,19 @@ const (
 // Every allocation counts, so the test must not run in parallel with others.
 func Bounded(t *testing.T, parse func() error) {
 	t.Helper()
-	began, before := time.Now(), allocated()
+	began, before := processorTime(), allocated()
 	if err := parse(); err != nil && fault.KindOf(err) != fault.BadInput {
 		t.Errorf("the error is not bad input: %v", err)
 	}
-	if took, used := time.Since(began), allocated()-before; took > maxTime || used > maxAllocated {
+	if took, used := processorTime()-began, allocated()-before; took > maxTime || used > maxAllocated {
 		t.Errorf("it took %v and allocated %d MiB", took, used>>20)
 	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	must.Have(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func allocated() uint64 {

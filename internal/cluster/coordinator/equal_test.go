@@ -19,6 +19,7 @@ var cases = flag.Uint64("cases", 5, "random cases to compare with the plain sche
 
 func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var clusters []*cluster
 	for _, size := range []struct{ coordinators, workers int }{{1, 1}, {1, 2}, {3, 7}} {
 		c := newCluster(t, size.coordinators, size.workers)

@@ -16,6 +16,7 @@ import (
 
 func TestTheMostLoadIsCastOnlyIfACloserLookLeavesItShort(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	pop := must.Have(population.Parse("population.yaml", []byte(`groups:
   - {name: sound, count: 140000, software: unbound, users: 1000}
   - name: box

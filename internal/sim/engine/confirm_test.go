@@ -64,6 +64,7 @@ func TestOnlyAShortageAndWhatFollowsItIsPlayed(t *testing.T) {
 // In each, what is known of the boxes breaks the limits, and what is left leaves room for that.
 func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const (
 		box   = "\n  - {name: box, count: 2000, users: 0, anchors: [K1, K2], "
 		busy  = "{software: powerdns, max_ttl: 1m}"
@@ -107,6 +108,7 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 // Once site a's signatures have expired, 450 BINDs that keep the set for five minutes must all get it from b.
 func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for capacity, want := range map[int]report.Decision{1: report.NoGo, 1000: report.Go} {
 		s := storm{
 			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
@@ -124,6 +126,7 @@ func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 // 6,000 boxes get through at 400 in each 68 seconds, so the storm takes a little over a quarter of an hour.
 func TestAStormIsDecidedByHowLongItReallyLasts(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for limit, want := range map[string]report.Decision{"12m": report.NoGo, "20m": report.Go} {
 		s := storm{sites: withCapacity(100), limits: "users_failing: 1%, peak: 100%, after: 0s, for: " + limit, groups: `
   - {name: box, count: 6000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 3h}]}`}
@@ -173,6 +176,7 @@ func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
 // Of 600,000 resolvers the census counts only some, and so may have none of the five that need TCP.
 func TestALaneThatTheSampleMissesStillNeedsRoom(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01
 end: 3h

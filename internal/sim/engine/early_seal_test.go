@@ -71,6 +71,7 @@ steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 70d, sign: [K2]}
 
 func TestEarlySealsEqualLateOnes(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for i := range *earlyCases {
 		seed := *earlyFrom + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 // Random cases seldom have a set that expires in a cache which rejects the next, or a stale site beside lost fragments.
 func TestExpiredSetsAreMetAsInThePlainScheduler(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for name, c := range map[string]struct{ fault, sites string }{
 		"the signer resumes late": {fault: "{from: 9d, for: 7d18h, kind: signer-stopped}"},
 		"a site is slow":          {sites: "sites: [{name: a, share: 30%}, {name: b, share: 70%, propagation: 12d}]"},

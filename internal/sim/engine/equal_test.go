@@ -29,6 +29,7 @@ var (
 
 func TestEqualsPlainScheduler(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		compareWithPlain(t, newJob(t, p, pop, seed))
 	})
@@ -42,6 +43,7 @@ func TestPlayAllGivesTheWholeLoadAfterMillionsOfTries(t *testing.T) {
 
 func TestPlayAllGivesTheWholeLoadOfResolversThatRetryForMonths(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const seed = 930037
 	p, pop := populationtest.New(seed).Load(t)
 	compareWithPlain(t, newJob(t, p, pop, seed))
@@ -117,6 +119,7 @@ groups:
 // The caches' copies end with their signatures, and an outage, lost fragments or a drop makes the next one late.
 func TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for _, ttl := range []string{"1h", "7h", "1d"} {
 		p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01

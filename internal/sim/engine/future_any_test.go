@@ -34,6 +34,7 @@ var generators = []func(seed uint64) populationtest.Case{
 
 func TestTheFutureReachesNoPhaseOfAnyKindOfInput(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	names := slices.Sorted(maps.Keys(futures))
 	// These have failed.
 	seeds := []uint64{5500422, 5500642, 5500747, 5501221, 5501335, 5501729, 5502551, 5503126, 5503232, 5504376}

@@ -24,6 +24,7 @@ import (
 // So few resolvers seldom show in a figure how their tries are cut, and so the sheets are compared too.
 func TestTheFutureReachesNoSampleOfAnyKindOfInput(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	names := slices.Sorted(maps.Keys(futures))
 	for i := range *futureCases {
 		seed := *futureFrom + i
@@ -68,6 +69,7 @@ func TestTheFutureReachesNoSampleOfAnyKindOfInput(t *testing.T) {
 
 func TestTheFutureReachesNoPhaseOfASampledPopulation(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	names := slices.Sorted(maps.Keys(futures))
 	for i := range *futureCases / 6 {
 		seed := *futureFrom + i

@@ -144,6 +144,7 @@ var everyFuture = flag.Bool("every-future", false, "try every change at every st
 // An amended run keeps the phases whose keys stay, and must still equal a fresh run.
 func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		if seed%4 == 0 { // The baseline is then empty.
 			p.Steps[0].At = 0

@@ -14,6 +14,7 @@ import (
 
 func TestHoldingsDoNotDependOnWhereTheirWindowBegins(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for seed := range uint64(14) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

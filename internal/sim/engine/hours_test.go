@@ -31,6 +31,7 @@ limits: {users_failing: 1%}`)))
 
 func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const (
 		fault   = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
 		backOut = ", {id: switch, at: 40d, sign: [B]}, {id: back, at: 40d3h, sign: [A]}"
@@ -119,6 +120,7 @@ func switchDecisions(t *testing.T, p *plan.Plan, people *population.Population, 
 // In each of these, some hours leave the large resolver, or many small ones, without the new key when it takes over.
 func TestNoGoRestsOnTheHourAtWhichANewKeyIsSeen(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const (
 		fault  = ", faults: [{from: 1d12h, for: 9d, kind: bad-signatures}]"
 		static = "{name: isp, count: 1, users: 0, software: bind, updates: manual, anchors: [A, B]"

@@ -44,6 +44,7 @@ func polled(
 
 func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const stuck = "\n  - {name: stuck, count: 20000, users: 3, software: powerdns, updates: manual, anchors: [K1]}"
 	for name, c := range map[string]struct {
 		storm
@@ -138,6 +139,7 @@ const learners = "{name: learner, count: 15000}, "
 
 func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	// No poll raises an alarm, so an interim is also asked for after each phase.
 	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0, func(r *engine.Rehearsal) {
 		r.InterimDue = always
@@ -166,6 +168,7 @@ func TestAPlayThatEndsEarlyBlamesNobodyWhomDropsWouldSpare(t *testing.T) {
 
 func TestThoseWhomNoDropCouldSpareFailAnyway(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const fleet = "{name: fleet, count: 100, users: 1000, "
 	for name, c := range map[string]struct {
 		switched, groups string

@@ -24,6 +24,7 @@ var (
 
 func TestSitesThatArriveOrChangeLeaveEarlierPhasesAlone(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	seeds := []uint64{1007, 1042, 1087, 1115, 1295, 3389} // These have failed.
 	for i := range *layoutCases {
 		seeds = append(seeds, *layoutFrom+i)
@@ -206,6 +207,7 @@ func withLargeReplies(p *plan.Plan, from int64) *plan.Plan {
 // They add a candidate that loses fragments, and so change every phase's key.
 func TestLargerRepliesLaterLeaveCapturedCachesAndTheirClientsAlone(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for seed := *layoutFrom; seed < *layoutFrom+*layoutCases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

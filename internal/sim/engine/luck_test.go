@@ -21,6 +21,7 @@ import (
 // clients have most of the margin.
 func TestALargeStakeCallsForLotteriesOnlyIfLuckCouldFailIt(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		site, step, limits string
 		thin               bool
@@ -58,6 +59,7 @@ func thin(capacity int64) storm {
 // As the capacity falls, it is first a go in all its lotteries, and then in only some.
 func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	seen := map[report.Decision]bool{}
 	for capacity := int64(300); capacity > 200 && len(seen) < 2; capacity -= 10 {
 		s := thin(capacity)

@@ -36,6 +36,7 @@ zone: {dnskey_ttl: 6h, signature_validity: 21d, resign_every: 10d, zsk: {algorit
 
 func TestNeededHasABurst(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		plan, groups string
 		least        int64
@@ -72,6 +73,7 @@ steps: [{id: review, at: 1h}]`, `
 // Otherwise the capacity that a report asks for would not settle it.
 func TestNeededDoesNotDependOnTheCapacity(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var needed [2][]int64
 	for i, capacity := range []int{500, 50_000} {
 		sites := ""
@@ -96,6 +98,7 @@ zone: {dnskey_ttl: 96h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 // The census may count none of the fleet.
 func TestASiteThatStandsInForAnotherAllowsForThatOnesSample(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const sites = `sites: [{name: a, share: 98%, outages: [{from: 30m, for: 9d}]}, {name: b, share: 2%}]
 steps: [{id: review, at: 1h}]`
 	const groups = ` [{name: small, count: 600000, software: dnsmasq},

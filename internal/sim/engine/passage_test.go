@@ -238,6 +238,7 @@ groups:
 
 func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const caches = `
   - {name: cache, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2]}
   - {name: box, count: 3000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: `

@@ -11,6 +11,7 @@ import (
 
 func TestWhatAnotherJobOfThePlanHasLearnedChangesNoRecord(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
 	fleet := func(more string) *population.Population {
 		return must.Have(population.Parse("population.yaml", []byte(`groups:

@@ -11,6 +11,7 @@ import (
 
 func TestEveryPhaseOfAnUnwisePlanGetsAReport(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	for i := range 8 * *edgeCases {
 		seed := *edgeFrom + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const little, plenty, threads = 40_000, 1 << 30, 4
 	filled := 0
 	for seed := range uint64(12) {
@@ -83,6 +84,7 @@ func TestAHoldDownThatStartsAgainMayEndSooner(t *testing.T) {
 // This resolver loses its state just after a hold-down has run out, at a restart that the rules play.
 func TestATimerThatHasRunOutRunsAgainAfterAStart(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const seed = 5254223
 	if _, err := compare(t, populationtest.Brief(seed, 60), seed); err != nil {
 		t.Fatal(err)

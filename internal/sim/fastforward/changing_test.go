@@ -10,6 +10,7 @@ import (
 
 func TestSkippingThroughChangedSettingsChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	parallel.For(int(*cases/5+1), func(n int) {
 		seed := *firstCase + uint64(n)
 		c := populationtest.Changing(seed, 12).Recent()

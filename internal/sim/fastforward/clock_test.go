@@ -19,6 +19,7 @@ mends:
 
 func TestSkippingPastMendsOfAClockChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	offsets := []int{0, 0, 0, 2, 10, 25, 400, -3, -400}
 	for n := range *cases/100 + 1 {
 		seed := *firstCase + n

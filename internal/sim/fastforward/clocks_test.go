@@ -45,6 +45,7 @@ groups:
 
 func TestSkippingChangesNothingNearTheEndOfSignatures(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var stepped, played int64
 	for n := range *cases/3 + 1 {
 		seed := *firstCase + n

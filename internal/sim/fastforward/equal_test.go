@@ -98,6 +98,7 @@ func TestCoastingToAMendAtTheStartPassesOverNoDate(t *testing.T) {
 
 func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var looks atomic.Int64
 	parallel.For(int(*cases/2), func(n int) {
 		seed := *firstCase + uint64(n)
@@ -120,6 +121,7 @@ func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
 // Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",

@@ -29,6 +29,7 @@ func hurriedCase(t *testing.T, seed uint64) populationtest.Case {
 
 func TestCoastingInAHurryChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var landings atomic.Int64
 	parallel.For(int(*cases/4), func(n int) {
 		seed := *firstCase + uint64(n)

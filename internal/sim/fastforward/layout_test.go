@@ -12,6 +12,7 @@ var layoutCases = flag.Uint64("layout-cases", 60, "random cases whose sites arri
 
 func TestSkippingPastSitesThatArriveOrChangeChangesNothing(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	check := func(seed, reshaping uint64) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

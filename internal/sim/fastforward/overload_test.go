@@ -51,6 +51,7 @@ groups:
 // The generated cases seldom have weeks of an overload that defeats only a few fetches, with a hold-down within it.
 func TestSkippingChangesNothingInLongOverload(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var defeats int64
 	for n := range *cases/15 + 1 {
 		seed := *firstCase + n

@@ -39,6 +39,7 @@ func (h *holdings) note(from int64, held resolver.Holding) {
 
 func TestAWindowTellsWhatAWatchSees(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	var windows, coasted atomic.Int64
 	parallel.For(int(*cases/4), func(n int) {
 		seed := *firstCase + uint64(n)

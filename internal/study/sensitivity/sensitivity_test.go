@@ -150,6 +150,7 @@ func TestATurnIsFoundWhereNobodyFails(t *testing.T) {
 // The routers make it a no-go. Those who restart together add a little, or much more if they do so sooner.
 func TestOverloadIsPlayedOnlyWhereItsLoadChanges(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	scratch, run := start(t, limited+"sites: [{name: a, udp_per_second: 25}]\n", `groups:
   - {name: router, count: 1000, users: 20, updates: package, installs: [{at: {uniform: [5d, 25d]}, anchors: [K1, K2],
      share: 70%}], software: powerdns}
@@ -234,6 +235,7 @@ func TestNoGoHidesTwoLoadsThatCancelOut(t *testing.T) {
 // The capacities run from too little for the run itself to enough for any value.
 func TestWhatAGoCallsMinorOverloadsNoSite(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const wave = "{mix: [{share: 1%, value: {at: {uniform: [70d, 70d5s]}}}, {share: 99%, value: {at: 200d}}]}"
 	minor := map[int]int{}
 	for _, capacity := range []int{30, 100, 300, 1000, 30000} {
@@ -318,6 +320,7 @@ func TestAStoppedStudyShowsWhatItHasFinished(t *testing.T) {
 
 func TestNoAssumptionThatMayTurnTheDecisionIsMinor(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	const fleet = "updates: {mix: [{share: 20%, value: manual}, {share: 80%, value: automatic}]}"
 
 	scratch, run := start(t, servicetest.Plan+"limits: {users_failing: 1%, peak: 50%}\n", "groups:\n"+
