@@ -7,9 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/report"
 )
 
 // samples has some values of each setting. The first is the default.
@@ -401,6 +403,34 @@ func TestUndatedCachesThatCannotHaveFailedLeaveTheirClientSound(t *testing.T) {
 			"id,observed_at,software"+each(day+",unbound"))
 		if got := phasesOf(t, pop)[2]; got.Validates != 4 {
 			t.Errorf("with %s, replaced by %s, %d are unknown", anchors, day, got.Unknown)
+		}
+	}
+}
+
+// A few rows of any source come again and again, so that a repeat may outrank another row. Each date must keep its veto.
+func TestNoRepeatOfAnyRowClearsAPhaseThatIsOver(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	for seed := *orderFrom; seed < *orderFrom+*orderCases; seed++ {
+		r := rand.New(rand.NewPCG(seed, 82))
+		var pool [][]string
+		for range 2 + r.IntN(2) {
+			pool = append(pool, strings.Split(drawLine(r, "a"), `","`))
+		}
+		var rows []string
+		var was []report.Phase
+		for _, day := range []int{20, 60, 95, 104, 130, 181, 184, 187, 190} {
+			const observedAt, seenBefore = 2, 5
+			cells := pool[r.IntN(len(pool))]
+			cells[observedAt], cells[seenBefore] = fmt.Sprint(day, "d"), ""
+			rows = append(rows, headings+"\n"+strings.Join(cells, `","`))
+			is := phasesOf(t, after(t, "id,software\na,unbound\ncache,bind", rows...))
+			for k := range was {
+				if timeline.Phases[k].To <= int64(day)*input.Day && is[k].Validates > was[k].Validates {
+					t.Errorf("case %d: the last row clears %s\n%s", seed, is[k].Step, strings.Join(rows, "\n"))
+				}
+			}
+			was = is
 		}
 	}
 }

@@ -44,11 +44,12 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 		case f.isUndated():
 			lasts = append(lasts, f.Dates.Last(), f.until())
 		case f.speaksForItsDate():
-			for _, days := range f.Dates.appendRuns(make([]run, 0, 16)) {
+			runs := f.Dates.appendRuns(make([]run, 0, 16))
+			for _, days := range runs {
 				all = append(all, saying{f, days, f.topic()})
 			}
-			if !f.isLook() && !f.isGuess() {
-				lasts = append(lasts, f.Dates.Last())
+			for _, days := range runs[:min(len(runs), w.endsOf(f))] {
+				lasts = append(lasts, days.last)
 			}
 		}
 	}
@@ -75,6 +76,20 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 	}
 	slices.Sort(dates)
 	return slices.DeleteFunc(slices.Compact(dates), func(date int64) bool { return LastMomentOf(date) <= w.start })
+}
+
+// endsOf returns how many of a fact's latest runs of days another fact can end by outranking it. Any look ends the
+// doubt of a signal without a key of the plan.
+func (w *World) endsOf(f *Fact) int {
+	if f.isSignal() {
+		if held, _ := w.anchors(f.Value); w.ofPlan(held) == 0 {
+			return mostNews / 4
+		}
+	}
+	if f.isLook() || f.isGuess() {
+		return 0
+	}
+	return 1
 }
 
 // appendChanges appends those of some sorted sayings that begin a topic or give it another value. Where two overlap,
