@@ -30,3 +30,22 @@ An entry is a whole row and no difference from the latest, since a written file 
 - Beyond 32 dates, a value that comes and goes is simulated only where it first and last comes. Every such value is still in the row's own past.
 - Beyond 32 dates, an estimate from captures is left out if later ones lie on both sides of it. Without that, a tester's 100 daily captures left 6 of 60 healthy resolvers `unknown` (`TestDailyEstimatesKeepTheirExtremes`).
 - One real proof is lost: a later hold-down showed that a BIND had not stalled. That is `unknown` now.
+
+## What larger runs found afterwards
+
+- **A date could stop being news.** A look ended the doubt of a signal without a key of the plan, and once that source spoke again the date was forgotten. `TestNoRepeatOfAnyRowClearsAPhaseThatIsOver` found it in 5 of 600 histories.
+- **A row lists only the first and the last of equal looks,** so the stuck reading of one in between went when another came. That reading now counts from the root's first change after the first look (`TestARepeatOfALookKeepsTheDoubtOfTheOnesBefore`, 1 of 200 plans).
+- **A change of the path was never risky.** But it can show an early revocation late, and the owner's wait begins only then (`TestAChangeInAGapMayShowAnEarlyRevocationLate`, 1 of 200 plans).
+
+## Cost
+
+Processor seconds for 100,000 rows, a fifth of them behind caches, by one run of each on a busy machine:
+
+| | 42831560 | With the veto |
+|---|--:|--:|
+| Rows without a date | 1.5 | 1.5 |
+| One look each | 1.8 | 2.7 |
+| A first update with signals | 2.8 | 3.4 |
+| A fifth | 3.8 | 8.4 |
+
+The aim was at most twice. At the fifth update, deriving the former rows, drawing the forecasts and playing them take about equal shares of the rest. A forecast that confirms the next one could be left out at all three stages, if that could be told without a list of exceptions.

@@ -40,7 +40,7 @@ func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyse
 			continue
 		}
 		if r.hasLetProbesPass(b, showsTimers(seen, given)) {
-			add(seen.At, keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
+			add(r.stuckFrom(b), keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
 		}
 		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
 		since, had := int64(0), r.timeline.InitialSigners
@@ -110,6 +110,20 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 	return slices.ContainsFunc(seen.Learned, func(l Learned) bool {
 		return l.Key&pending&lacking != 0 && b.RunsIn(keyset.Span{From: l.PendingSince + holdDown, To: seen.At}) > wait
 	})
+}
+
+// stuckFrom returns the date of its last look. If that repeats the one before, a row leaves out the looks between them,
+// and any after the root's next change may have shown as much.
+func (r *Roster) stuckFrom(b *Behaviour) int64 {
+	n := len(b.SeenBefore)
+	if n == 0 || !b.SeenBefore[n-1].Observed || !b.SeenBefore[n-1].ShowsAs(b.Observation(n)) {
+		return b.ObservedAt
+	}
+	sets := r.timeline.Sets[r.timeline.SetAt(b.SeenBefore[n-1].At):]
+	if i := slices.IndexFunc(sets, func(s keyset.KeySet) bool { return !s.SameKeys(&sets[0]) }); i >= 0 {
+		return min(sets[i].From, b.ObservedAt)
+	}
+	return b.ObservedAt
 }
 
 // longestWait returns the time in which a change at the root before some second reaches a behaviour, by two probes.

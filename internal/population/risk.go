@@ -29,8 +29,11 @@ func (d *drawing) riskyGaps(list place, s *setup) (gaps []keyset.Span) {
 			for _, c := range d.shifts(list, f, own[f]) {
 				// No key is learned in a day, so its ends bound it. But only this course has a new setup's start.
 				counts := k < 0 && c.gap.To-c.gap.From > input.Day || k >= 0 && s.values[k] == c.value
-				if counts && s.holds.To > c.gap.From+1 && s.holds.From <= c.gap.To && as.isRisky(f, c) {
-					gaps = append(gaps, keyset.Span{From: max(c.gap.From, s.holds.From-1), To: c.gap.To})
+				if !counts || s.holds.To <= c.gap.From+1 || s.holds.From > c.gap.To {
+					continue
+				}
+				if from := max(as.riskyFrom(f, c), s.holds.From-1); from < c.gap.To {
+					gaps = append(gaps, keyset.Span{From: from, To: c.gap.To})
 				}
 			}
 		}
@@ -79,6 +82,25 @@ func (d *drawing) numberOf(field int, r ref) int64 {
 		return 0
 	}
 	return d.number(d.at(r, d.key.For(purposes[field])), 0)
+}
+
+// riskyFrom returns from when a change is risky, or keyset.Never. Any is while a key is revoked during a hold-down, if
+// an owner repairs the resolver: it may first see that on the day of the change, and the owner's wait begins only then.
+func (d *drawing) riskyFrom(field int, c shift) int64 {
+	if d.isRisky(field, c) {
+		return c.gap.From
+	}
+	t := d.roster.timeline
+	if d.recipe[value.RepairAfter] == 0 || !d.tracksKeys() {
+		return keyset.Never
+	}
+	for _, set := range t.Sets[t.SetAt(c.gap.From):] {
+		heldDown := t.Sets[t.SetAt(set.From-d.software().HoldDown(set.TTL)-set.TTL)].Published
+		if set.Revoked != 0 && set.Published&heldDown == 0 {
+			return max(set.From, c.gap.From)
+		}
+	}
+	return keyset.Never
 }
 
 // isRisky reports whether a change is, for the setup that is being drawn.

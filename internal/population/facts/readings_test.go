@@ -1,6 +1,7 @@
 package facts_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -76,5 +77,34 @@ func TestAResolverThatKeepsARevokedKeyMayBeExposed(t *testing.T) {
 		if got := must.Have(phases, err)[3].Decision; got != want {
 			t.Errorf("%s: the last phase is %s", row, got)
 		}
+	}
+}
+
+func TestARepeatOfALookKeepsTheDoubtOfTheOnesBefore(t *testing.T) {
+	t.Parallel()
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2021-01-01
+end: 200d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+steps:
+  - {id: publish, at: 9d8h, publish: [K2]}
+  - {id: switch, at: 54d19h, sign: [K2]}
+  - {id: revoke, at: 75d4h, revoke: [K1]}
+  - {id: remove, at: 125d23h, remove: [K1]}
+  - {id: seen, at: 160d12h}`)))
+	validating := func(last string) int64 {
+		rows := "id,software,tcp,learned,seen_before,observed_at"
+		for i := range 50 {
+			rows += fmt.Sprintf("\nr%d,bind,false,K1 K2,\"[{at: 54d12h, learned: [K1, K2]}]\",%s", i, last)
+		}
+		pop := after(t, rows)
+		job := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1))
+		phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+		return must.Have(phases, err)[4].Validates
+	}
+	if was, is := validating("111d12h"), validating("160d12h"); is > was {
+		t.Errorf("%d validated in remove, and %d do once they are seen again", was, is)
 	}
 }

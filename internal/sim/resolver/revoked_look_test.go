@@ -31,3 +31,17 @@ steps:
 		t.Error("it fails, but validates once it is observed later")
 	}
 }
+
+// Without TCP it does not see the revocation. So that comes with the change, and its owner's wait begins only then.
+func TestAChangeInAGapMayShowAnEarlyRevocationLate(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), "70d", "{publish: [A], sign: [A]}", "{id: publish, at: 6d, publish: [B]}, "+
+		"{id: switch, at: 10d, sign: [B]}, {id: revoke, at: 15d, revoke: [A]}, {id: remove, at: 35d, remove: [A]}, "+
+		"{id: later, at: 45d}")
+	const people = "groups: [{name: g, count: 1, software: unbound, repair_after: 20d, " +
+		"settings_before: [{%s, tcp: false}]}]"
+	_, exact := verdictsOf(t, text, fmt.Sprintf(people, "at: 28d, changed_by: 28d1s"))
+	_, gap := verdictsOf(t, text, fmt.Sprintf(people, "at: 1d, changed_by: 69d"))
+	if was, is := exact["later"][0].Verdict, gap["later"][0].Verdict; was != verdict.Fails || is == verdict.Validates {
+		t.Errorf("with the day of the change its verdict is %v, and with a gap %v", was, is)
+	}
+}
