@@ -41,8 +41,10 @@ func (w *World) datesOfNews(facts []Fact) (dates []int64) {
 	for i := range facts {
 		switch f := &facts[i]; {
 		case isLabel(f.Field) || f.isRemark():
-		case f.isUndated():
+		case f.isUndated() && f.isLook():
 			lasts = append(lasts, f.Dates.Last(), f.until())
+		case f.isUndated():
+			lasts = append(lasts, f.until())
 		case f.speaksForItsDate():
 			runs := f.Dates.appendRuns(make([]run, 0, 16))
 			for _, days := range runs {
