@@ -39,7 +39,8 @@ func Revised(
 		if err != nil {
 			return nil, nil, err
 		}
-		revision.Blurred = slices.ContainsFunc(versions, func(v population.Version) bool { return len(v.Inventory) > 0 })
+		hasRows := func(v population.Version) bool { return len(v.Inventory) > 0 }
+		revision.Blurred = slices.ContainsFunc(versions, hasRows)
 	}
 	return roster.Revise(ctx, revision)
 }

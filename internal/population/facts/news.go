@@ -118,8 +118,8 @@ func appendChanges(changes, all []saying) []saying {
 	return changes
 }
 
-// withoutInnerGuesses bounds the work on an estimate that differs each day. Of a long list it leaves out the end of each
-// guess that later ones have on both sides, since their forecasts count for its time too.
+// withoutInnerGuesses bounds the work on an estimate that differs each day. Of a long list it leaves out the end of
+// each guess that later ones have on both sides, since their forecasts count for its time too.
 func withoutInnerGuesses(changes []saying) (kept []saying) {
 	if len(changes) <= mostNews {
 		return changes

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestACopyOfTheSameDateAnswersNoDoubtButAMissingState(t *testing.T) {
@@ -62,6 +64,7 @@ func TestWithholdingTheStateOfAnUnreadCopyClearsNoTime(t *testing.T) {
 }
 
 func TestItIsOfNoAccountWhichCopyOfADateWasRegistered(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const copied = "id,software,source,observed_at,updates,validation,anchors,learned,assumed,candidates\na,unbound,"
 	copies := []string{
