@@ -27,3 +27,19 @@ The coordinator's, the worker's and the guard's tests already ran under `synctes
 ## The long tail
 
 A first whole run had five scripts of the first stage done in six minutes, and waited ten more for a few of the 400 plays. Since changes between two dates are bounded, a resolver has many more courses, and a lottery with the most load counts them all at once. `changing/35` went from 0.75 seconds to over 50, and `changing/371` from 1.3 to 24, of which the plain scheduler has half. That comparison now starts first, and runs beside all stages. The cost itself is [an open lead](open-leads.md).
+
+## Two stages
+
+At 42831560 CI took 32 to 36 minutes, much of that on idle cores.
+
+| What waited | Why |
+|---|---|
+| The first stage | The engine's tests ran one after another: 790 processor seconds, on little more than one core. |
+| The second stage | It began only after that tail, and its race detector ran two commands in turn. |
+| The fault test | `TestNoWriteWaitsForAChange` asked for every core in the middle of a fair queue. So the 38 tests behind it waited for `TestEveryRound`, which took 275 s. |
+
+The first two stages are now one, in which the scripts that only compute have a low priority. The long tests of the engine, the fast path and overload run side by side. The timed test of changes runs before the parallel ones.
+
+**A wrong guess.** At first the short tests and the model check had the low priority too. A processor is shared by thread, so among 400 threads a script with one got a twelfth of a core, and six packages of the short tests passed their ten minutes. They now have the usual priority.
+
+Go's build cache grew to 72 GB in 90 minutes of work in seven checkouts, and filled the disk during that run. The lab then reported a damaged capture.

@@ -1,4 +1,4 @@
-# Open weaknesses and leads of model 7
+# Open weaknesses and leads of model 8
 
 None of these has a test yet. Those that have one are the known [wrong answers](../README.md#known-issues) and [needless doubts](../docs/reference/known-issues.md). What a rule gives, or what cannot be fixed, is in the manual.
 
@@ -12,11 +12,9 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
 - A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start.
 - Founders that d9cac0c3 removed ask the coordinators only once, as they start. The spin models do not cover founding.
-- After a power cut, a replica checks its file in the order of its tree, with nothing cached. On a shared disk of 200 operations a second, [a start took over 20 s](promises-at-the-end.md#power-cuts). Reading the file through once beforehand was not tried.
-- `cluster recover` needs hard links.
-- When a backup is replaced, a deletion of format 6 or before is matched by the rehearsal's name alone.
-- An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements did not repeat that.
+- A cluster that was never restored accepts another cluster's backup. Disk quotas are not seen. On a cluster, a dry run's branch shuts the last release out.
+- Under faults, deleting a missing run exits 3 and not 2. `cluster recover` exits 1 on a damaged survivor. `backup --data` fails while `up` runs without `authority/`. A revoked worker once ran on for 35 s after a recovery.
 
 **The scheduler**
 
@@ -34,50 +32,47 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **The gate**
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
-- If two spellings of one address were registered as two rows, an imported signal goes only to the one that has its very id. `observe --save` counts it for both. An id with a port, a prefix in brackets and `::ffff:192.0.2.0/120` [match no signal](trying-the-last-fixes-again.md), so their lack of a key does not reach the gate.
-- A step's dry run that races a write can be refused for "another seal" although it named none, or pass and list the write's objection. [The last check of the promises](promises-at-the-end.md) saw that three times, with nothing saved.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
-- A newcomer that is sent while reports are awaited counts as a turn, and so costs a needless reason.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.
 - The objections `Unassumed`, `PromisedInstalls` and `DroppedInDoubt` may be implied by "not routine". That is not proved, so they stay.
 - A dry run of an amendment reads every row of both populations on the replica, and leaves a branch. An edited row of `journal --inputs` is registered whole, with its derived cells.
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
+- Lacks are held against the first seed's forecast only. The gate's replay of luck skips clients' own luck and a fleet's drift.
+- A row with a port diverts its address's signal from a prefix. Ids such as `/25` or `udp://…` are accepted and match no signal. A retired server's departure may never lift.
 
 **Verdicts**
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
-- `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
-- A break that is only a setting, such as a wrong clock within two TTLs of the publication, does not put a gap's first sighting in doubt. That was not seen.
-- Under overload and a margin of nearly nothing, a few hundred resolvers can take minutes, since [all are replayed for their luck](bugs/a-thin-margin-outran-the-search-for-luck.md).
+- The lists of `resolver.World` still run to the plan's end, so [only tests](foresight.md) keep a phase from depending on more than its key. The bound on replays [did so at first](bugs/the-bound-on-replays-saw-the-future.md).
+- The work of the check of luck is estimated, and the drift of a fleet lies outside its bound. A large resolver that fails for long with an excepted wrong clock can still make it slow.
+- `owners` does not list a resolver that is only perhaps exposed.
+- A checkpoint can turn `validates` into `unknown`. After an early end of the play, `trusts` once kept a key that the whole play drops.
 - A small `go` with many large caches has become dear: 60 caches with outages take 3.4 core-seconds, against 0.2 before their luck was checked.
 - If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.
-- A longer `propagation` also bounds the rolls of the ZSK before it, so one of many days can fail resolvers needlessly.
 - Over 16,000 resolvers, a played phase can show a UDP peak from the first census beside a far lower TCP peak from the play.
-- After a fault, an outage or a hasty change everybody is exposed to luck. So over 2,048 resolvers are then [no `go` under a limit of 0%](bugs/a-thin-margin-outran-the-search-for-luck.md), even if none could fail.
 - The census plays each uneventful life of a resolver that has no class, such as one whose clock is days ahead. With restarts every few minutes [that is dear](bugs/the-future-cut-a-samples-series.md).
 - A row from captures is rehearsed without fragments only for replies over 1,452 bytes, even if it is given a smaller `mtu`. With over 8 other candidates it loses them all at such a `max_reply`, in earlier phases too. Both were read from the code.
 - As a frozen site's set expires, an Unbound behind an Unbound is [needlessly `unknown`](bugs/the-home-site-decided.md).
 - While a very slow site has yet to get a larger set, those who lose fragments are [needlessly `unknown`](bugs/the-home-set-the-hour.md).
-- A cache's stake counts a client once for each path to it, which [would overflow](bugs/luck-walked-every-path.md) beyond about 30 fully meshed tiers.
 - The table of built-in keys follows the makers' releases. A distribution's backport gives a needless `fails`, until the row has `anchors`.
 
 **Facts**
 
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
-- An update outranks a registered copy of its date in the verdicts, as 2c2f673d documents, so the order of those two matters. The gate asks for a reason.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**
 
 - [A search's budget](polls-in-remedy.md) does not see calm days that are played in 16 lotteries, and a mixture may ask for far too much capacity. Its polls run on the operator's machine, as do the passes of the commands `owners` and `diff`.
 - `size` and `remedy` propose no new site, and no dated change of `tcp_connections`.
-- `--force` keeps a backup or an export only against a file of its own kind.
-- The Lua of a PowerDNS that does not validate is not read, nor the policy zones that it names. A PowerDNS with `rpzPrimary` is always opaque.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
+- In [round trips of real resolvers](bugs/state-said-more-than-was-read.md), two copies of a Knot validated where the program failed (seeds 6020 and 8051). Neither has been traced.
+- A `watch` that keeps running has no guard of memory: it took 543 MiB on a budget of 64. One unreadable subfolder may drop all its captures.
+- `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 
 **The tests**
 
@@ -94,5 +89,4 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
-- `TestADryRunSaysWhatTheAmendmentThenDoes` fails if its coordinator takes 5 s for a forecast, as happened twice at a load of 600. `FuzzBIND` once ran out of time at 450.
 - The start-up rule's model has been searched to its end only for three replicas.
