@@ -3,6 +3,19 @@
 One file for each key decision: the problem, the options with their figures, the choice, and the wrong guesses.
 A figure is that of its day. [The manual](../docs) describes the product as it is. [Bugs](bugs/README.md) have a file each too, and [the notes of earlier releases](earlier-releases.md) are kept here.
 
+Read these ten first:
+
+1. [exact-overload](exact-overload.md): why every query is simulated.
+2. [skipping](skipping.md): how two years pass in seconds without changing a rule.
+3. [troupes](troupes.md): how many workers share one overload.
+4. [where-the-time-goes](where-the-time-goes.md): the main job at full size, beside its limit.
+5. [luck-without-a-list](luck-without-a-list.md): why a `go` needs replays.
+6. [foresight](foresight.md): how a phase is kept from its future.
+7. [forecasts-keep-their-veto](forecasts-keep-their-veto.md): why later evidence clears no earlier time.
+8. [routine-amendments](routine-amendments.md): which changes of a real rollover need a reason.
+9. [one-margin](one-margin.md): what the gate weighs everything against.
+10. [fault-test](fault-test.md): how the promises are checked on real processes.
+
 | The model | Decides |
 |---|---|
 | [exact-overload](exact-overload.md) | Why every query is played, and how the lottery is made fit for that |

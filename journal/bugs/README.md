@@ -58,6 +58,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
 | [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
+| [backup-in-a-tmpfs-killed-its-replica](backup-in-a-tmpfs-killed-its-replica.md) | A backup in a tmpfs killed its replica |
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
 | [bare-majority-lost-its-elections](bare-majority-lost-its-elections.md) | A bare majority lost its elections |
 | [bind-hands-on-a-lapsed-set](bind-hands-on-a-lapsed-set.md) | A BIND cache hands on a set that has lapsed |
@@ -138,6 +139,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [denial-hung-at-one-site](denial-hung-at-one-site.md) | A denial hung at one site without TCP |
 | [denial-outgrew-a-message](denial-outgrew-a-message.md) | A denial of 102,885 bytes arrived |
 | [denials-added-no-load](denials-added-no-load.md) | Denials added no load |
+| [denials-left-the-margin-whole](denials-left-the-margin-whole.md) | Users in doubt for denials left the margin whole |
 | [derived-date-missed-the-first-date](derived-date-missed-the-first-date.md) | A date that no fact gave was left out of the first date |
 | [derived-name-clashed-after-an-upgrade](derived-name-clashed-after-an-upgrade.md) | After an upgrade, `rehearse` without a name refused inputs that it had seen before |
 | [diff-and-backout-miscount](diff-and-backout-miscount.md) | `diff` passed over a forecast, and `diff` and `backout` did not count as the manual says |
@@ -151,6 +153,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [doubt-about-a-stolen-key-was-lost](doubt-about-a-stolen-key-was-lost.md) | Doubt about a stolen key was lost |
 | [doubt-ended-at-a-relay](doubt-ended-at-a-relay.md) | A client behind a relaying cache validated, although an opaque cache stood above |
 | [doubt-excused-other-phases](doubt-excused-other-phases.md) | The lab called a program lucky in phases that were not in doubt |
+| [doubt-outlasted-a-helpers-keys](doubt-outlasted-a-helpers-keys.md) | Keys that a helper brought passed for sure |
 | [doubted-tcp-was-an-empty-cell](doubted-tcp-was-an-empty-cell.md) | Doubted TCP was an empty cell |
 | [doubtful-cache-hid-a-want](doubtful-cache-hid-a-want.md) | A cache in doubt hid the want of a key |
 | [download-loses-or-keeps-blobs](download-loses-or-keeps-blobs.md) | A download of a checkpoint lost some blobs and kept deleted ones |
@@ -161,12 +164,17 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [drops-hid-a-withdrawal](drops-hid-a-withdrawal.md) | A no-go was told as certain, although drops spared the resolvers |
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
 | [dry-run-hid-a-saved-lag](dry-run-hid-a-saved-lag.md) | The dry run of a reversible step hid a saved lag |
+| [dry-run-locked-people-out](dry-run-locked-people-out.md) | A dry run locked people out |
+| [dry-run-mixed-two-states](dry-run-mixed-two-states.md) | A dry run mixed two states |
 | [each-course-drew-them-all](each-course-drew-them-all.md) | Each course of a resolver drew all the others again |
+| [each-objection-had-its-own-margin](each-objection-had-its-own-margin.md) | Each objection had a margin of its own |
 | [each-proposal-read-the-log-again](each-proposal-read-the-log-again.md) | Each waiting proposal read the log again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
 | [early-no-go-test-missed-its-moment](early-no-go-test-missed-its-moment.md) | `TestAnEarlyNoGo` saw no early `no-go` |
+| [early-seal-skipped-the-check-of-luck](early-seal-skipped-the-check-of-luck.md) | An early seal skipped the check of luck |
+| [early-survivor-hid-a-lost-majority](early-survivor-hid-a-lost-majority.md) | An early survivor hid a lost majority |
 | [ed448-response-was-called-damaged](ed448-response-was-called-damaged.md) | A sound Ed448 response was called damaged |
 | [edge-after-a-clock-was-set-back](edge-after-a-clock-was-set-back.md) | Skipping made a resolver distrust its keys after a mend of its clock |
 | [empty-seal-was-ignored](empty-seal-was-ignored.md) | `step --seal ""` took the reports as they were |
@@ -176,8 +184,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
+| [excepted-cause-lifted-the-veto](excepted-cause-lifted-the-veto.md) | An excepted cause lifted a forecast's veto |
 | [excepted-fault-hid-the-root](excepted-fault-hid-the-root.md) | An excepted fault hid harm from the root and from caches |
 | [excepted-silence-hid-a-fault](excepted-silence-hid-a-fault.md) | An excepted outage hid a fault that only a reply would show |
+| [excepted-validation-off-hid-a-lost-anchor](excepted-validation-off-hid-a-lost-anchor.md) | Excepting `validation-off` hid a lost trust point |
+| [expired-authority-locked-a-folder](expired-authority-locked-a-folder.md) | A folder that was begun in 1970 gave no backup |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
 | [explain-played-the-unsealed-rest](explain-played-the-unsealed-rest.md) | `explain` played the rest of a cancelled run |
 | [explain-was-refused-for-a-run-that-fit](explain-was-refused-for-a-run-that-fit.md) | `explain` was refused for a run that had fitted |
@@ -186,6 +197,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [failed-start-flooded-too-little](failed-start-flooded-too-little.md) | The course of a failed start flooded too little |
 | [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never got a set that had expired in it |
+| [failures-hid-worse-exposure](failures-hid-worse-exposure.md) | Failures hid a worse exposure |
 | [false-alarm-split-the-next-election](false-alarm-split-the-next-election.md) | A false alarm split the next election |
 | [false-alarm-stopped-a-record-for-good](false-alarm-stopped-a-record-for-good.md) | A false alarm stopped a record for good |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
@@ -195,18 +207,24 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fault-test-missed-double-counts](fault-test-missed-double-counts.md) | The fault test missed results that count twice |
 | [file-of-strays-hid-a-jump](file-of-strays-hid-a-jump.md) | A file of stray dates hid a jump |
 | [first-replicas-began-again](first-replicas-began-again.md) | The first replicas began a second history |
+| [fleet-in-step-missed-a-fault](fleet-in-step-missed-a-fault.md) | A fleet in step missed a fault |
 | [floods-at-rest](floods-at-rest.md) | A phase's dropped queries could depend on the pace of its play |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [folder-without-ports-was-ruined](folder-without-ports-was-ruined.md) | A restored folder was ruined by a command before its first start |
+| [force-guarded-only-its-own-kind](force-guarded-only-its-own-kind.md) | `--force` guarded a record only against its own kind |
 | [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |
+| [forced-backup-dropped-a-study](forced-backup-dropped-a-study.md) | `backup --force` dropped the only copy of a study |
 | [foreign-tag-day-was-dropped](foreign-tag-day-was-dropped.md) | A day with only foreign tags was passed over |
 | [foreign-tag-passed-for-a-key](foreign-tag-passed-for-a-key.md) | A foreign tag passed for the key that a resolver lacked |
 | [forgery-stopped-binds-probes](forgery-stopped-binds-probes.md) | The exam's forged key set stopped a BIND's probes |
 | [forms-act-on-another-state](forms-act-on-another-state.md) | Forms acted twice, or on a run that had changed |
+| [forwarders-hid-exposure](forwarders-hid-exposure.md) | Forwarders that do not validate hid their cache's exposure |
 | [founders-that-nobody-could-call](founders-that-nobody-could-call.md) | Founders that nobody could call began again |
 | [founders-were-not-called](founders-were-not-called.md) | Founders from an image began again beside survivors |
+| [full-disk-stopped-the-journal](full-disk-stopped-the-journal.md) | A full disk stopped the journal for good |
 | [full-journal-refused-delete](full-journal-refused-delete.md) | A full journal refused the deletion that would make room |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
+| [fuzz-budget-counted-waiting](fuzz-budget-counted-waiting.md) | The budget of a fuzzed input counted its wait for a processor |
 | [gap-ends-shared-one-hour](gap-ends-shared-one-hour.md) | Both ends of a gap set a resolver's timers to one lucky hour |
 | [gap-hid-a-stolen-key](gap-hid-a-stolen-key.md) | A restart in a gap could bring a stolen key back unnoticed |
 | [gap-was-sampled](gap-was-sampled.md) | A change between two dates was only sampled |
@@ -239,6 +257,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [idle-site-was-short](idle-site-was-short.md) | A site with one query in 80 seconds needed 29 a second, so months of a small run were played |
 | [image-after-a-look-failed-a-host](image-after-a-look-failed-a-host.md) | A copy without its state failed a host that nobody had seen to lack the key |
 | [image-outranked-stored-state](image-outranked-stored-state.md) | The image's keys were trusted beside the stored state |
+| [import-failed-or-doubted-needlessly](import-failed-or-doubted-needlessly.md) | An import failed or doubted a host needlessly |
 | [imported-rows-lacked-their-date](imported-rows-lacked-their-date.md) | Imported rows lacked their date, and an undated copy got the benefit of the doubt |
 | [importer-missed-forwarders-of-the-root](importer-missed-forwarders-of-the-root.md) | The importer missed or mistook the forwarder of the root |
 | [importer-passed-over-unknown-settings](importer-passed-over-unknown-settings.md) | A host was healthy although the importer had not understood its settings |
@@ -284,6 +303,9 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-copy-cleared-a-forwarder](later-copy-cleared-a-forwarder.md) | A later copy cleared a forwarder that nobody had identified |
 | [later-copy-cleared-an-unread-first-one](later-copy-cleared-an-unread-first-one.md) | A later copy clears the time of an unread first one |
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
+| [later-evidence-cleared-earlier-time](later-evidence-cleared-earlier-time.md) | Later evidence cleared the time before it |
+| [later-fragments-doubled-earlier-load](later-fragments-doubled-earlier-load.md) | Larger replies later on doubled the load of earlier phases |
+| [later-freeze-changed-earlier-phases](later-freeze-changed-earlier-phases.md) | A later freeze changed earlier phases under the same key |
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
 | [later-look-hid-a-helpers-restart-of-a-hold-down](later-look-hid-a-helpers-restart-of-a-hold-down.md) | A later observation hid a hold-down that a helper restarted |
@@ -298,6 +320,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-start-hid-overload](later-start-hid-overload.md) | A later start hid overload |
 | [later-ttl-hid-a-frozen-site](later-ttl-hid-a-frozen-site.md) | A later TTL hid a frozen site |
 | [later-zone-key-reached-a-cache](later-zone-key-reached-a-cache.md) | A later zone key reached a cache's offers |
+| [leader-decided-on-a-state-that-lagged](leader-decided-on-a-state-that-lagged.md) | A leader decided on a state that lagged |
 | [leader-that-saved-nothing-stayed](leader-that-saved-nothing-stayed.md) | A leader that saved nothing stayed in office |
 | [learner-with-the-longest-log](learner-with-the-longest-log.md) | No leader is elected while a learner has the longest log |
 | [letter-omits-counted-cause](letter-omits-counted-cause.md) | A letter left out the cause of the no-go |
@@ -311,9 +334,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [long-findings-held-up-the-replicas](long-findings-held-up-the-replicas.md) | Long findings held up every replica |
 | [look-dated-an-early-key](look-dated-an-early-key.md) | An observation began an early key's wait again |
 | [look-gave-back-a-dropped-key](look-gave-back-a-dropped-key.md) | An observation gave a resolver a key that an install had dropped |
+| [look-had-only-its-likeliest-reading](look-had-only-its-likeliest-reading.md) | A look was read only in its likeliest way |
 | [look-ignored-the-path](look-ignored-the-path.md) | A look gave a second sighting that the path forbade |
 | [look-put-helpers-key-in-image](look-put-helpers-key-in-image.md) | Any look at the anchors put a helper's key into the image |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
+| [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
 | [lost-marks-let-a-journal-begin-again](lost-marks-let-a-journal-begin-again.md) | A journal began again wherever its mark was missing |
 | [lost-probe-passed-for-a-restart](lost-probe-passed-for-a-restart.md) | A lost probe passed for a device's restart |
 | [lost-record-is-handed-on](lost-record-is-handed-on.md) | A record that a running replica had lost was left out of backups and checkpoints |
@@ -325,6 +350,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [manual-setting-lifts-lag-into-go](manual-setting-lifts-lag-into-go.md) | A setting lifts a lag although every phase stays a go |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
 | [many-sweeps-took-most-of-the-work](many-sweeps-took-most-of-the-work.md) | An operator with many sweeps took most of the work |
+| [map-took-the-heaps-addresses](map-took-the-heaps-addresses.md) | The journal's map took the heap's addresses |
 | [matched-signal-could-not-be-retracted](matched-signal-could-not-be-retracted.md) | A signal that went to a prefix could not be retracted |
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |
 | [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
@@ -354,6 +380,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
 | [newcomers-raised-estimate-hid-lost-users](newcomers-raised-estimate-hid-lost-users.md) | A newcomer's raised estimate hid the users that another resolver lost |
 | [news-within-a-log-lifted-no-lag](news-within-a-log-lifted-no-lag.md) | Good news before the last day of a log lifted no lag |
+| [no-evidence-cleared-a-lack](no-evidence-cleared-a-lack.md) | What was no evidence cleared a lack |
 | [no-go-rested-on-an-estimate](no-go-rested-on-an-estimate.md) | A `no-go` that was too large to play could rest on nothing but an estimate |
 | [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [no-tcp-without-evidence](no-tcp-without-evidence.md) | `tcp=false` rested on a capture that could not show TCP |
@@ -370,25 +397,32 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [obsolete-forecast-was-not-marked](obsolete-forecast-was-not-marked.md) | An obsolete `go` stayed unmarked in the journal |
 | [odd-study-broke-the-record](odd-study-broke-the-record.md) | An odd study broke the record |
 | [offline-candidate-was-go](offline-candidate-was-go.md) | An opaque resolver with a candidate that never ran was a go |
+| [old-client-took-no-backup](old-client-took-no-backup.md) | An old client took no backup during an upgrade |
 | [old-commands-got-new-rules](old-commands-got-new-rules.md) | A rolling upgrade forked the journal |
+| [old-deletion-freed-a-namesake](old-deletion-freed-a-namesake.md) | An old deletion freed the backup of a namesake |
 | [old-key-skipped-the-hold-down](old-key-skipped-the-hold-down.md) | A key of long ago skipped the hold-down |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [old-log-cannot-be-checked](old-log-cannot-be-checked.md) | A log of d9cac0c3 needs a reason after `--new-model` |
 | [old-log-excused-a-caches-lack](old-log-excused-a-caches-lack.md) | An old log excused a cache's later lack |
 | [old-log-lifted-a-lag-of-shares](old-log-lifted-a-lag-of-shares.md) | An old log lifted a lag of the shares after an amendment |
+| [old-site-repeated-a-recovery](old-site-repeated-a-recovery.md) | A folder from a backup began an era that there had been already |
+| [old-site-revoked-the-wrong-key](old-site-revoked-the-wrong-key.md) | A folder from a backup said that it had revoked a key of which it knew nothing |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
 | [older-label-beat-a-newer](older-label-beat-a-newer.md) | An older label beat a newer one |
 | [older-look-erased-a-failure](older-look-erased-a-failure.md) | An older signal erased a dated row's failure |
 | [older-look-repeated-on-registered-date](older-look-repeated-on-registered-date.md) | An older look was repeated on a registered row's date |
 | [one-capture-blinded-watch](one-capture-blinded-watch.md) | One bad or misdated capture blinded `watch` |
+| [one-delay-stood-for-all-times](one-delay-stood-for-all-times.md) | One time's setting stood for all times |
 | [one-file-trusted-servers-and-exports](one-file-trusted-servers-and-exports.md) | `ca.pem` trusted retired authorities, and exports knew no revocations |
 | [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
 | [one-name-counted-as-two](one-name-counted-as-two.md) | One name counted as two |
+| [one-name-had-two-spellings](one-name-had-two-spellings.md) | A signal missed its resolver, whose id was spelt in another way |
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
 | [one-process-never-played-cramped](one-process-never-played-cramped.md) | In one process, a play that outgrew the budget was never tried with less |
 | [one-reader-held-up-others](one-reader-held-up-others.md) | A slow reader was cut off, and paused ones held up all others |
 | [one-site-passed-for-a-fact](one-site-passed-for-a-fact.md) | A source's only site passed for a fact, although others were not captured |
 | [one-view-of-bind-stood-for-all](one-view-of-bind-stood-for-all.md) | The state of one view of BIND stood for all of them |
+| [one-wrong-clock-opened-the-gate](one-wrong-clock-opened-the-gate.md) | One wrong clock opened the gate |
 | [only-some-settings-had-a-past](only-some-settings-had-a-past.md) | Only some settings had a past |
 | [opaque-cache-asked-its-clients-site](opaque-cache-asked-its-clients-site.md) | The clients of an opaque cache failed because of a frozen site that it may never ask |
 | [opaque-cache-handed-on-brief-bad-signatures](opaque-cache-handed-on-brief-bad-signatures.md) | The client of an opaque cache failed of bad signatures that it might never meet |
@@ -437,6 +471,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [possible-repeat-taken-for-sure](possible-repeat-taken-for-sure.md) | A value that a merged update may have repeated was taken for sure |
 | [posted-finding-was-believed](posted-finding-was-believed.md) | A posted finding was believed without its log |
 | [posted-findings-did-not-add-up](posted-findings-did-not-add-up.md) | Findings that were posted without their logs did not add up |
+| [posted-jump-passed-for-calm](posted-jump-passed-for-calm.md) | A posted jump passed for calm |
 | [postponed-zsk-roll-is-called-a-turn](postponed-zsk-roll-is-called-a-turn.md) | A postponement that moves the ZSK rolls too needs a reason |
 | [postponement-mixes-with-other-amendments](postponement-mixes-with-other-amendments.md) | A postponement is taken to include earlier amendments |
 | [powerdns-and-bind-read-five-settings-otherwise](powerdns-and-bind-read-five-settings-otherwise.md) | PowerDNS and BIND read five settings otherwise than the importer |
@@ -449,6 +484,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [probe-between-switch-and-hold-down](probe-between-switch-and-hold-down.md) | Unbound validated although a probe could come between the switch and the end of its hold-down |
 | [programs-default-was-a-change](programs-default-was-a-change.md) | A program's own default counted as a change when it was spelled out |
 | [progress-fell-to-zero](progress-fell-to-zero.md) | The progress of a wait fell to 0% on a busy machine |
+| [promise-kept-early-was-overdue](promise-kept-early-was-overdue.md) | A promise that was kept early was overdue |
+| [promise-of-nobody-was-saved](promise-of-nobody-was-saved.md) | A promise of nobody's owner was saved |
 | [promise-on-another-seed](promise-on-another-seed.md) | A promise that only another seed needed called for no reason |
 | [promise-outranked-a-later-doubt](promise-outranked-a-later-doubt.md) | A promise of TCP outranked a later doubt |
 | [promise-past-the-end-was-not-marked](promise-past-the-end-was-not-marked.md) | An install that was promised for after the plan's end was never marked |
@@ -471,10 +508,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [reason-without-a-seal](reason-without-a-seal.md) | A reason without `--seal` answered objections that came later |
 | [recovery-beside-a-working-cluster](recovery-beside-a-working-cluster.md) | `recover` began a second history beside a working cluster |
 | [recovery-had-no-warrant](recovery-had-no-warrant.md) | A recovery stranded members that still reached a replica |
+| [recovery-in-an-upgrade-stranded-replicas](recovery-in-an-upgrade-stranded-replicas.md) | A recovery during an upgrade stranded the replicas |
+| [recovery-needed-hard-links](recovery-needed-hard-links.md) | A recovery needed hard links |
 | [recovery-took-a-survivor-off-its-volume](recovery-took-a-survivor-off-its-volume.md) | A recovery took a survivor off its volume |
 | [refused-removal-was-saved](refused-removal-was-saved.md) | A refused removal was saved later |
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [registered-copy-put-helpers-key-in-image](registered-copy-put-helpers-key-in-image.md) | A registered copy put a helper's key into the image |
+| [registered-copy-ranked-below-its-update](registered-copy-ranked-below-its-update.md) | A registered copy ranked below an update of its date |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
 | [relay-that-sets-cd-was-left-out](relay-that-sets-cd-was-left-out.md) | A relay that sets the CD bit was left out, although its users get no validation |
 | [released-program-keeps-its-bugs](released-program-keeps-its-bugs.md) | The released program keeps two bugs beside this one |
@@ -497,12 +537,15 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |
 | [repeated-log-doubled-its-note](repeated-log-doubled-its-note.md) | A repeated log doubled its note |
 | [repeated-log-was-saved-again](repeated-log-was-saved-again.md) | A repeated log was saved again after other writes |
+| [replaced-machine-began-empty](replaced-machine-began-empty.md) | A replaced machine began an empty journal |
 | [replaced-objection-needs-no-seal](replaced-objection-needs-no-seal.md) | One objection replaces another unnoticed |
 | [replaced-replica-still-counted](replaced-replica-still-counted.md) | A replica and its replacement both counted |
 | [replica-plays-withdrawn-plan](replica-plays-withdrawn-plan.md) | A replica plays a withdrawn plan's overload to its end |
+| [replica-started-slowly-after-a-power-cut](replica-started-slowly-after-a-power-cut.md) | A replica started slowly after a power cut |
 | [respelled-id-lost-its-facts](respelled-id-lost-its-facts.md) | A new population lost the facts of an id in another spelling |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
+| [restart-would-bring-a-stolen-key-back](restart-would-bring-a-stolen-key-back.md) | A restart would bring a stolen key back, and nobody was exposed |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
 | [restless-shares-stop-a-run](restless-shares-stop-a-run.md) | A legal plan whose shares change very often stopped for good |
 | [restore-joins-two-histories](restore-joins-two-histories.md) | Replicas that were restored from different journals formed one cluster |
@@ -513,6 +556,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [retired-authority-shut-members-out](retired-authority-shut-members-out.md) | A retired authority could shut out current members |
 | [retired-authority-still-revoked](retired-authority-still-revoked.md) | A retired authority's revocation was saved late |
 | [retracted-look-rewrote-candidates](retracted-look-rewrote-candidates.md) | A retracted look still rewrote a row's candidates |
+| [retracted-repeat-took-a-registered-setting](retracted-repeat-took-a-registered-setting.md) | Retracting an old repeat took the registered setting |
 | [retracted-repeat-took-registered-cells](retracted-repeat-took-registered-cells.md) | Retracting an old update took the registered row's cells |
 | [retraction-missed-its-look](retraction-missed-its-look.md) | A retraction was saved although it missed the look that it was for |
 | [retraction-took-another-imports-days](retraction-took-another-imports-days.md) | A retraction took the days of another import |
@@ -528,6 +572,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
 | [revoked-worker-stopped-smallest-up](revoked-worker-stopped-smallest-up.md) | A revoked worker stopped the smallest cluster |
+| [revoking-the-last-signer-panicked](revoking-the-last-signer-panicked.md) | Revoking the last signer panicked |
 | [rival-look-hid-a-stolen-key](rival-look-hid-a-stolen-key.md) | A look of the same day hid a stolen key |
 | [rotate-panicked-without-members](rotate-panicked-without-members.md) | `cluster rotate` panicked in a folder without members |
 | [rotation-from-a-retired-authority](rotation-from-a-retired-authority.md) | A folder that had missed a rotation gave out keys that nobody accepted |
@@ -559,11 +604,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [second-addition-restored-nothing](second-addition-restored-nothing.md) | A second addition restored nothing |
 | [second-address-lost-a-devices-tcp](second-address-lost-a-devices-tcp.md) | A device's TCP from a second address did not count |
 | [second-hosts-flag-dropped-the-first](second-hosts-flag-dropped-the-first.md) | A second `--hosts` dropped the first fleet |
+| [second-restore-revived-a-revoked-key](second-restore-revived-a-revoked-key.md) | A second restore revived a revoked key |
 | [second-zero-meant-unset](second-zero-meant-unset.md) | Moving the start shifted one second of a record |
 | [seed-hid-amendments](seed-hid-amendments.md) | A seed's run and its branches showed no amendment |
 | [seed-run-disagrees-with-its-run](seed-run-disagrees-with-its-run.md) | A seed's run showed performed steps as a forecast |
 | [seeds-give-several-answers](seeds-give-several-answers.md) | With several seeds, each view had its own decision and step |
 | [semicolon-began-a-formula](semicolon-began-a-formula.md) | A semicolon in a cell could begin a formula |
+| [sensitivity-called-the-turn-minor](sensitivity-called-the-turn-minor.md) | `sensitivity` called the one assumption that turns a `go` minor |
 | [sensitivity-looks-wrong-way](sensitivity-looks-wrong-way.md) | `sensitivity` looked for a turn on one side only |
 | [sensitivity-misses-what-decides](sensitivity-misses-what-decides.md) | `sensitivity` missed a promise, a flood, and all that lay ahead |
 | [servers-with-other-zone-keys-were-alike](servers-with-other-zone-keys-were-alike.md) | Sites that differed in their zone-signing keys counted as alike |
@@ -572,6 +619,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [set-software-passed-for-a-fact](set-software-passed-for-a-fact.md) | `--set software` on signals outranked the operator |
 | [set-tcp-hid-truncations-in-rotated-files](set-tcp-hid-truncations-in-rotated-files.md) | `--set tcp=true` hid the truncations in a rotated file |
 | [set-value-had-no-past](set-value-had-no-past.md) | A value from `--set` had no past |
+| [setting-was-no-break](setting-was-no-break.md) | A setting that stopped the fetches was no break |
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
 | [shown-step-crowded-out-a-broken-server](shown-step-crowded-out-a-broken-server.md) | Servers that showed the next step crowded out a broken one |
@@ -609,6 +657,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
 | [sources-are-matched-three-ways](sources-are-matched-three-ways.md) | Logs, captures and updates match a source in three ways |
+| [stakes-counted-each-path](stakes-counted-each-path.md) | A cache's stake counted a client once for each path |
 | [stale-cache-hands-on-an-expired-set](stale-cache-hands-on-an-expired-set.md) | Clients of a cache that lacks the new key never got the set that had expired in it |
 | [stale-folder-readmitted-the-revoked](stale-folder-readmitted-the-revoked.md) | A folder that had missed a revocation gave that member a new key |
 | [stale-folder-recovered-a-working-cluster](stale-folder-recovered-a-working-cluster.md) | A folder that had missed a rotation could recover a working cluster |
@@ -619,10 +668,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [start-dated-a-missing-key](start-dated-a-missing-key.md) | The plan's start dated a missing key |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
+| [state-said-more-than-was-read](state-said-more-than-was-read.md) | A state file said more than was read |
 | [stated-estimates-had-no-past](stated-estimates-had-no-past.md) | Stated restarts, sites, MTUs and TTL caps had no past |
 | [stateless-copy-displaced-a-registered-one](stateless-copy-displaced-a-registered-one.md) | A copy without its state displaced a registered one |
 | [status-missed-a-moved-node](status-missed-a-moved-node.md) | `status` showed a moved node as down for good |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
+| [steady-root-spared-the-replays](steady-root-spared-the-replays.md) | A steady root spared a large resolver its replays |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |
 | [stock-appliances-got-no-verdict](stock-appliances-got-no-verdict.md) | Stock Pi-hole 6 and OPNsense got no verdict |
 | [stopped-nodes-of-a-test-were-woken](stopped-nodes-of-a-test-were-woken.md) | The nodes that a test of `up` had stopped could be woken from outside |
@@ -638,11 +689,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-labelled-what-it-did-not-rehearse](sweep-labelled-what-it-did-not-rehearse.md) | `sweep` labelled a variant with values that it did not rehearse |
 | [sweep-panicked-for-a-renamed-phase](sweep-panicked-for-a-renamed-phase.md) | `sweep --phase` panicked if a variant lacked that phase |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
+| [tests-coordinator-looked-idle](tests-coordinator-looked-idle.md) | The tests' coordinator looked idle while it computed |
 | [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
+| [the-bound-on-replays-saw-the-future](the-bound-on-replays-saw-the-future.md) | The bound on replays saw the future |
 | [the-future-cut-a-samples-series](the-future-cut-a-samples-series.md) | A phase's sampled load depended on the plan's end |
 | [the-home-set-the-hour](the-home-set-the-hour.md) | A resolver validated by an hour that its home had set |
 | [the-home-site-decided](the-home-site-decided.md) | A resolver validated by the luck of its home |
 | [the-rig-took-a-question-for-a-link](the-rig-took-a-question-for-a-link.md) | The fault rig took a worker's question for its link |
+| [thin-margin-replayed-for-minutes](thin-margin-replayed-for-minutes.md) | A thin margin was replayed for minutes |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [third-run-found-a-place](third-run-found-a-place.md) | A test's third run found a place of its own |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |
@@ -682,6 +736,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |
 | [unreachable-private-root-validated](unreachable-private-root-validated.md) | A host that cannot reach a private root validated |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
+| [unread-settings-passed-for-healthy](unread-settings-passed-for-healthy.md) | Settings and files that were not read passed for healthy |
 | [untimed-doubt-fell-short](untimed-doubt-fell-short.md) | The doubt of a timer did not reach all whom it could fail |
 | [untimed-fetch-validated](untimed-fetch-validated.md) | A resolver validated by a timer that the real program does not keep |
 | [up-outgrew-its-budget](up-outgrew-its-budget.md) | The nodes of `up` got more than its budget |
@@ -699,6 +754,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [upgrade-skips-correctors](upgrade-skips-correctors.md) | During an upgrade, a correction needs no approvals |
 | [upgrade-spoiled-exports-and-reads](upgrade-spoiled-exports-and-reads.md) | During an upgrade, reads were refused and an export could never verify |
 | [upgrade-stranded-or-limited-old-runs](upgrade-stranded-or-limited-old-runs.md) | An upgrade held old runs to new limits |
+| [upkeep-cost-a-reason](upkeep-cost-a-reason.md) | The guides' own upkeep cost a reason |
 | [upload-floods-slow-links-between-replicas](upload-floods-slow-links-between-replicas.md) | An upload flooded slow links between replicas, and other writes got a false "no quorum" |
 | [upload-spared-on-one-replica](upload-spared-on-one-replica.md) | A deletion through another replica did not spare a fresh upload |
 | [user-days-overflow](user-days-overflow.md) | `owners` gave a negative number of user-days |
@@ -713,6 +769,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [watch-misjudged-replies](watch-misjudged-replies.md) | `watch` misjudged four kinds of reply |
 | [watch-objected-to-the-step-itself](watch-objected-to-the-step-itself.md) | `watch` objected to the very step that was about to be saved |
 | [watch-omitted-clients-users](watch-omitted-clients-users.md) | `watch` counted a cache without its clients |
+| [watch-passed-odd-key-flags](watch-passed-odd-key-flags.md) | `watch` passed keys that verify nothing |
 | [what-if-offered-a-plan-that-amend-refuses](what-if-offered-a-plan-that-amend-refuses.md) | What if offered a plan that `amend` refuses |
 | [withheld-files-left-no-mark](withheld-files-left-no-mark.md) | A host looked better without its state or a drop-in, and its row did not say so |
 | [witnesses-were-heard-only-after-a-takeover](witnesses-were-heard-only-after-a-takeover.md) | A `go` rested on a cache's hour at any change but a takeover |
