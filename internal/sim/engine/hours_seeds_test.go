@@ -24,7 +24,7 @@ var (
 )
 
 // closeCalls draws plans with little time to spare, and resolvers to which things happen near the steps.
-// They have no random value, so the seed decides only the timers and the home sites.
+// They have no random value, so the seed decides only the timers, the home sites and the lost packets.
 type closeCalls struct {
 	*rand.Rand
 	ttl   int64
@@ -81,7 +81,10 @@ func (g *closeCalls) plan() string {
 	}
 	end := at + soon()
 	fault := g.maybe(5, ", faults: [{from: %ds, for: %s, kind: bad-signatures}]", min(g.near(), end-1), oneOf(g, "3h", "9h"))
-	sites := g.maybe(4, "sites: [{name: a, share: 70%%}, {name: b, share: 30%%, propagation: %s}]", oneOf(g, "20m", "9h", "2d"))
+	outage := g.maybe(2, ", outages: [{from: %ds, for: %s}]", min(g.near(), end-1), oneOf(g, "3h", "9h"))
+	sites := g.maybe(3, "sites: [{name: a, share: 70%%}, {name: b, share: 30%%, propagation: %s%s}]",
+		oneOf(g, "20m", "9h", "2d"), outage)
+	except := g.maybe(4, ", except: [%s]", oneOf(g, "clock-error", "offline", "root-outage", "validation-off"))
 	validity := oneOf(g, 21*day, 21*day, 21*day, 10*day+hour, 10*day+hour+max(first, g.ttl))
 	return fmt.Sprintf(`start: 2027-01-01
 end: %ds
@@ -89,9 +92,9 @@ zone: {dnskey_ttl: %ds, signature_validity: %ds, resign_every: 10d, zsk: {algori
 keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
 steps: [%s]
-limits: {users_failing: 1%%}
+limits: {users_failing: 1%%%s}
 %s
-`, end, first, validity, fault, strings.Join(steps, ", "), sites)
+`, end, first, validity, fault, strings.Join(steps, ", "), except, sites)
 }
 
 // life returns the fields of a resolver that has most of what it needs.
@@ -106,7 +109,8 @@ func (g *closeCalls) life() string {
 	}
 	return "software: " + software + keys + g.maybe(4, ", restarts: [{at: %ds}]", g.near()) +
 		g.maybe(10, ", offline: [{at: %ds, for: %s}]", g.near(), oneOf(g, "1h", "3d")) +
-		g.maybe(10, ", tcp: false") + g.maybe(10, ", max_ttl: 6h")
+		g.maybe(10, ", tcp: false") + g.maybe(10, ", max_ttl: 6h") +
+		g.maybe(10, ", clock_offset: %s", oneOf(g, "-70m", "-3h", "1d", "10d")) + g.maybe(12, ", loss: %s", oneOf(g, "2%", "30%"))
 }
 
 func closeCall(seed uint64) populationtest.Case {
@@ -121,6 +125,9 @@ func closeCall(seed uint64) populationtest.Case {
 	size := oneOf(g, "count: 1, users: 300", "count: 1, users: 300", "count: 300")
 	if size == "count: 300" && upstream == "" { // Without a shared date, chance would decide near a limit.
 		size += fmt.Sprintf(", born: %ds", -g.Int64N(input.Day))
+	}
+	if upstream == "" && strings.Contains(c.Plan, "sites:") {
+		upstream = g.maybe(2, ", site: b")
 	}
 	c.Groups += fmt.Sprintf("- {name: isp, %s, %s%s}\n", size, g.life(), upstream)
 	return c

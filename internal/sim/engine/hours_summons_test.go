@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -96,5 +97,31 @@ func TestATooThinMarginSaysWhatWouldDo(t *testing.T) {
 	limit := fmt.Sprintf("%.3f%%", float64(thin.MarginNeeded)/1000)
 	if wide := run(t, thinJob(t, limit, groups, 1))[2]; wide.Decision != report.Go {
 		t.Error(wide.Reason())
+	}
+}
+
+// Only the largest of a kind is replayed, which is sound if the others would have the same replays.
+func TestAllOfOneKindFareAlikeInTheirReplays(t *testing.T) {
+	testsize.Long(t)
+	seeds := []uint64{1559, 2329, 2449, 3553, 3865} // In these, a rule once spared somebody wrongly.
+	for i := range *futureCases {
+		seeds = append(seeds, *futureFrom+i)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := populationtest.Sized(seed, 60)
+			if seed%6 == 1 {
+				c = populationtest.Changing(seed, 60)
+			}
+			t.Log(c)
+			p, pop := c.Load(t)
+			p.Limits = &plan.Limits{}
+			spared, unlike := newJob(t, p, pop, seed).UnlikeTheirKind(t.Context(), 3)
+			t.Log("spared:", spared)
+			if len(unlike) > 0 {
+				t.Errorf("these fare otherwise: %v", unlike)
+			}
+		})
 	}
 }
