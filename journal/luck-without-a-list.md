@@ -38,6 +38,16 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 | Meter one watched play of each, which borrows nothing | Landed, and [undone](bugs/the-bound-on-replays-saw-the-future.md). Its steps depend on later phases. |
 | One round of replays with all caches retimed, before those of each cache | Not built. It would make a healthy mesh cost its size, and not the square of that. |
 
+## The test of seeds
+
+`TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother` draws plans with little time to spare, and tries 16 seeds of each. On 42831560 a few in a thousand fail.
+
+The first 5,000 inputs had no failure. I then added loss, wrong clocks, outages of a site and exceptions, and the next 3,400 had four:
+
+- Two large resolvers had bad luck in 3 and 4 of 1,000 seeds. A `go` allows one in a hundred, so the test now measures that share where only one seed of the 16 is a `no-go`.
+- A fleet of 300 with 30% loss was at its limit by the luck of its packets, which is no timer. Fleets no longer draw loss there.
+- A fleet of 300 was at its limit by the hours of its helpers. **That is still open**, with a test that is expected to fail. Any count of many small draws can lie near a limit. The cure would be to ask of a `go` a margin of a few standard deviations of that count.
+
 ## Wrong guesses
 
 - I took a hurried play to cost at most a hundred ordinary ones. Where the ordinary one skips and it cannot, it costs thousands.

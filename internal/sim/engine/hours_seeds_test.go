@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -153,6 +155,18 @@ func TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each of 300 fails from its next fetch until its helper runs, and about as many do so at once as the peak allows.
+func TestTheDrawsOfAFleetDecideNoPhaseNearALimit(t *testing.T) {
+	testsize.Long(t)
+	p, pop := closeCall(23087).Load(t)
+	var wrong error
+	expected := errors.New("the seed decides")
+	if found, _ := goesBesideNoGoes(t, p, pop); len(found) > 0 {
+		wrong = fmt.Errorf("%w: %v", expected, found)
+	}
+	known.Issue(t, wrong, expected)
 }
 
 // goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether the

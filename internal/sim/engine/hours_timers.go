@@ -37,13 +37,9 @@ func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 func hasten(b *population.Behaviour, key draw.Key) {
 	p := new(*b.Profile)
 	b.Profile, p.Haste.OfProbes = p, profile.Haste(1+key.For(purposeHaste).Below(0, draw.Billion/10))
-	if !probes(b) || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {
+	if !b.TracksKeys() || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {
 		p.Haste.OfCache = p.Haste.OfProbes
 	}
-}
-
-func probes(b *population.Behaviour) bool {
-	return b.Profile.TracksKeys && b.Updates == population.Automatic && b.Validation != population.Off
 }
 
 // lessenJitter has probes come between their mean interval and the whole one, as half of a real program's do.
@@ -53,7 +49,7 @@ func lessenJitter(b *population.Behaviour, key draw.Key) {
 }
 
 func jitters(b population.Behaviour) bool {
-	return b.Profile.ProbeJitterPPB > 0 && probes(&b) ||
+	return b.Profile.ProbeJitterPPB > 0 && b.TracksKeys() ||
 		slices.ContainsFunc(b.Mends, func(m population.Mended) bool { return jitters(m.Then) })
 }
 

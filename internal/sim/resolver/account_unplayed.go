@@ -65,7 +65,7 @@ func (u *unplayed) follow(
 	u.longestPause = max(u.longestPause, b.Profile.BogusTTL, b.Profile.RetryWhenFailing)
 	u.longestFetch = max(u.longestFetch, LongestFetchOf(b))
 	u.fallsBack = u.fallsBack || b.ForwardFirst && len(b.Upstreams) > 0
-	if tracksKeys(b) {
+	if b.TracksKeys() {
 		u.learners = append(u.learners, b)
 	}
 	for _, w := range w.Worlds {

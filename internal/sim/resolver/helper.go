@@ -46,7 +46,7 @@ func (r *Resolver) doubtFetched() {
 // undatedRestarts returns the times in which a helper may restart a resolver, without the model knowing the day.
 // It does so to add or drop a fixed anchor. An observation shows neither when it did, nor how far its hold-down is.
 func undatedRestarts(w *root.World, b *population.Behaviour) (spans []keyset.Span) {
-	if b.AnchorRefresh.Every == 0 || !b.Observed || tracksKeys(b) ||
+	if b.AnchorRefresh.Every == 0 || !b.Observed || b.TracksKeys() ||
 		b.State == population.Lost || b.ObservedAt <= b.Born {
 		return nil
 	}

@@ -32,7 +32,7 @@ type prospects struct {
 func prospectsOf(b *population.Behaviour) (p prospects) {
 	for i := range b.Mends {
 		then := &b.Mends[i].Then
-		p.tracksKeys = p.tracksKeys || tracksKeys(b) || tracksKeys(then)
+		p.tracksKeys = p.tracksKeys || b.TracksKeys() || then.TracksKeys()
 		p.repaired = p.repaired || b.RepairAfter > 0 || then.RepairAfter > 0
 		p.clockChanges = p.clockChanges || then.ClockOffset != b.ClockOffset ||
 			then.ClockDriftPPB != b.ClockDriftPPB || then.ClockSetAfter != b.ClockSetAfter

@@ -175,7 +175,7 @@ func bearsOn(h *root.Hazard, f fetcher) bool {
 		case stage.Validation == population.Off:
 		case h.SetsBack == 0:
 			return true
-		case !tracksKeys(stage) || span.To <= h.Published:
+		case !stage.TracksKeys() || span.To <= h.Published:
 		default:
 			return h.Leeway != 0 || f.Profile.UnverifiedResetsTimers
 		}
