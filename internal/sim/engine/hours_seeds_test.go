@@ -169,8 +169,8 @@ func TestTheDrawsOfAFleetDecideNoPhaseNearALimit(t *testing.T) {
 	known.Issue(t, wrong, expected)
 }
 
-// goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether the
-// records are. Those alone make a no-go, so only a few seeds need the whole rehearsal.
+// goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether only some
+// seeds give a no-go. The records alone make one, so only a few seeds need the whole rehearsal.
 func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (found []string, differ bool) {
 	t.Helper()
 	const seeds, mostRehearsed = 16, 3
@@ -187,9 +187,9 @@ func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (f
 		}
 	}
 	for i, count := range noGoes {
+		differ = differ || count < seeds
 		for _, seed := range goes[i][:min(len(goes[i]), mostRehearsed)] {
 			phase := run(t, newJob(t, p, pop, seed))[i]
-			differ = true
 			t.Log("close call:", phase.Reason())
 			if phase.Decision == report.Go && (count > 1 || !isRare(t, p, pop, i)) {
 				found = append(found, fmt.Sprintf("%s is a go on seed %d, and a no-go on %d of %d", phase.Step, seed, count, seeds))

@@ -156,8 +156,9 @@ func (c *clerk) lookUp(one *called) (err error) {
 }
 
 // workOf returns that of one replay of a resolver that was looked up, with the caches above it.
-func (c *clerk) workOf(one *called, p past) (int64, error) {
-	sum := p.work(one.whole, one.failed)
+// So many are played below those at once.
+func (c *clerk) workOf(one *called, p past, sharing int64) (int64, error) {
+	var sum int64
 	for _, index := range one.above {
 		cache := cmp.Or(c.caches[index], &called{stake: stake{Index: index}})
 		c.caches[index] = cache
@@ -169,7 +170,7 @@ func (c *clerk) workOf(one *called, p past) (int64, error) {
 		}
 		sum += cache.work[p.end]
 	}
-	return sum, nil
+	return p.work(one.whole, one.failed) + sum/sharing, nil
 }
 
 // call enters a resolver, of which r is the outline, in a claim's roll if it belongs there.
@@ -181,6 +182,7 @@ func (s *summons) call(c *clerk, one *called, r *population.Resolver, b claim, r
 	if err != nil || len(s.Caches) == 0 || !isWitness(r, grain) {
 		return err
 	}
+	const witnessesAtOnce = 16
 	work := int64(0)
 	for _, cache := range append(c.job.cachesAbove(r), one.Index) {
 		if s.Caches[cache] < grain {
@@ -188,7 +190,7 @@ func (s *summons) call(c *clerk, one *called, r *population.Resolver, b claim, r
 		}
 		err = c.lookUp(one)
 		if err == nil && work == 0 {
-			work, err = c.workOf(one, roll.past)
+			work, err = c.workOf(one, roll.past, witnessesAtOnce)
 		}
 		if err != nil {
 			return err
@@ -222,7 +224,7 @@ func (r *roll) replay(c *clerk, one *called, b claim) error {
 			reflect.DeepEqual(k.behaviours, is.behaviours)
 	})
 	if i < 0 {
-		is.work, err = c.workOf(one, r.past)
+		is.work, err = c.workOf(one, r.past, 1)
 		r.recent = append(r.recent[max(len(r.recent)+1-mostRecent, 0):], is)
 		i = len(r.recent) - 1
 	}

@@ -24,15 +24,17 @@ type past struct {
 	end, length int64
 	// events is what that costs any resolver, and fetches is about how often one asks.
 	events, fetches int64
+	// overload is its events for one resolver. A replay skips most of those, unless it is of a forwarder.
+	overload int64
 }
 
 // pastOf takes the events of the overload, for one resolver.
 func (j *Job) pastOf(phase int, overload int64) past {
 	const toBegin, eachChange, setsAnEvent = 6, 3, 4
 	w := j.root
-	p := past{end: w.Phases[phase].To, length: w.Phases[phase].To - w.Origin}
+	p := past{end: w.Phases[phase].To, length: w.Phases[phase].To - w.Origin, overload: overload}
 	last := w.SetAt(p.end - 1)
-	p.events = toBegin + eachChange*int64(w.EraOf[last]) + int64(last)/setsAnEvent + overload
+	p.events = toBegin + eachChange*int64(w.EraOf[last]) + int64(last)/setsAnEvent
 	for i, until := last, p.end; i >= 0 && until > w.Origin; i, until = i-1, w.Sets[i].From {
 		p.fetches += 1 + 2*(until-max(w.Sets[i].From, w.Origin))/max(w.Sets[i].TTL, 1)
 	}
@@ -65,7 +67,7 @@ func upTo(r *population.Resolver, end int64) (past []population.Behaviour) {
 
 // work returns that of one replay of a resolver without its caches, given the failures of its own play.
 func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
-	const eachDate, eachFailure, eachLoss, restartsAnEvent = 2, 8, 2, 4
+	const eachDate, eachFailure, eachLoss, restartsAnEvent, overloadAnEvent = 2, 8, 2, 4, 16
 	failures := len(spansBefore(failed, p.end))
 	for _, b := range upTo(r, p.end) {
 		restarts := int64(len(b.Restarts.Times))
@@ -76,8 +78,10 @@ func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
 			restarts += p.length / max(c.Every, 1)
 		}
 		dates := len(b.Outages) + len(b.Installs) + len(b.Mends) + len(b.SeenBefore)
+		upstreams := int64(len(b.Upstreams))
 		lost := draw.MulDiv(p.fetches, min(b.LossPPB, draw.Billion-b.LossPPB), draw.Billion)
-		sum += p.events*int64(max(len(b.Upstreams), 1)) + int64(eachDate*dates+eachFailure*failures)
+		sum += p.events*max(upstreams, 1) + max(2*p.overload*upstreams, p.overload/overloadAnEvent) +
+			int64(eachDate*dates+eachFailure*failures)
 		sum += restarts/restartsAnEvent + eachLoss*lost
 	}
 	return sum
