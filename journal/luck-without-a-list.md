@@ -42,19 +42,21 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 
 `TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother` draws plans with little time to spare, and tries 16 seeds of each. On 42831560 a few in a thousand fail.
 
-The first 5,000 inputs had no failure. I then added loss, wrong clocks, outages of a site and exceptions, and the next 3,400 had four:
+The first 5,000 inputs had no failure. I then added loss, wrong clocks, outages of a site and exceptions, and the next 4,124 had six:
 
 - Two large resolvers had bad luck in 3 and 4 of 1,000 seeds. A `go` allows one in a hundred, so the test now measures that share where only one seed of the 16 is a `no-go`.
-- A fleet of 300 with 30% loss was at its limit by the luck of its packets, which is no timer. Fleets no longer draw loss there.
+- Three fleets of 300 with 30% loss were at their limit by the luck of their packets, which is no timer. Fleets no longer draw loss there.
 - A fleet of 300 was at its limit by the hours of its helpers. **That is still open**, with a test that is expected to fail. Any count of many small draws can lie near a limit. The cure would be to ask of a `go` a margin of a few standard deviations of that count.
 
 ## Wrong guesses
 
 - I took a hurried play to cost at most a hundred ordinary ones. Where the ordinary one skips and it cannot, it costs thousands.
+- The first estimate charged each replay all events of the overload, and each witness its caches' whole play. That was up to 37 times too much, and made two healthy tests `undecided`.
 - The 90 seconds of the thin margin were not in the witnesses, as its finder and I thought, but in the inquiries of the further lotteries.
 
 ## What it costs
 
+- `halvard` at 2% stays a `go`, in 243 processor seconds against 270, in one run each on a busy machine, before the price became an estimate.
 - A margin that leaves over about a thousand *different* resolvers at stake is `undecided`. So is a healthy mesh of a hundred caches in 25 tiers.
 - The price is an estimate. Against the steps of a real play, eight in ten of 2,580 resolvers in plans with little time to spare were within a factor of two. In the nastiest random inputs one in a hundred took over 27 times its price, and the worst 550 times: those that fail for long with a wrong clock. Such a resolver can still make a check slow.
 - Only one drift is tried. A fleet that shifts by an hour and stays in step is not covered.

@@ -80,7 +80,7 @@ func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
 		dates := len(b.Outages) + len(b.Installs) + len(b.Mends) + len(b.SeenBefore)
 		upstreams := int64(len(b.Upstreams))
 		lost := draw.MulDiv(p.fetches, min(b.LossPPB, draw.Billion-b.LossPPB), draw.Billion)
-		sum += p.events*max(upstreams, 1) + max(2*p.overload*upstreams, p.overload/overloadAnEvent) +
+		sum += p.events*max(upstreams, 1) + max(3*p.overload*upstreams, p.overload/overloadAnEvent) +
 			int64(eachDate*dates+eachFailure*failures)
 		sum += restarts/restartsAnEvent + eachLoss*lost
 	}
