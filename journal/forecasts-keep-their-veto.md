@@ -37,7 +37,7 @@ An entry is a whole row and no difference from the latest, since a written file 
 - **A row lists only the first and the last of equal looks,** so the stuck reading of one in between went when another came. That reading now counts from the root's first change after the first look (`TestARepeatOfALookKeepsTheDoubtOfTheOnesBefore`, 1 of 200 plans).
 - **A change of the path was never risky.** But it can show an early revocation late, and the owner's wait begins only then (`TestAChangeInAGapMayShowAnEarlyRevocationLate`, 1 of 200 plans).
 
-In 200 further plans no verdict was cleared. One life validates whose true one fails: the switch comes 31.2 days after the publication, and a look draws the hour of its probes anew.
+In 200 further plans no verdict was cleared. One life validates whose true one fails: the switch comes 31.2 days after the publication, and a look draws the hour of its probes anew. Nothing had fixed that hour, so [both are fair draws](bugs/look-redrew-the-hour-of-the-probes.md#a-like-case-that-is-no-bug).
 
 ## Cost
 

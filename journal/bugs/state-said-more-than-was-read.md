@@ -21,10 +21,10 @@ No format changes: looks and candidates can say all this.
 
 **Left.** From another row than the import's, only one plain `clock_offset` that is behind corrects a hold-down (`facts/clock.go`). A drift or a drawn offset must be given to the import. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
 
-**What about 230 further round trips showed.** These are leads, and have no test.
+**What about 230 further round trips showed.** The first two are open bugs. The others are leads, and have no test.
 
-- Seed 6020: a Knot is copied 7 hours after the publication, and switched off 5 hours later. Its row is drawn to probe in between, and validates. The real one did not, and failed from the switch on.
-- Seed 8051: a Knot with `state: lost` behind an Unbound validates, although its hold-down ends 7 hours after the switch. The real one failed for good. The cause is not traced.
+- Seed 6020: a Knot that was switched off soon after its copy validates, since [the look draws the hour of its probes anew](look-redrew-the-hour-of-the-probes.md).
+- Seed 8051: a Knot behind an Unbound validates, although [its hold-down ends after the switch](caches-jitter-saved-a-late-hold-down.md).
 - Seed 7066: a BIND failed for an hour before it was switched off, which the row misses.
 - Five owners replaced a state by the new key alone while the old one signed. A lone copy from after the revocation does not show that, so those past phases validate.
 - Seed 6008: a BIND was off when its hold-down ended, and took the key at its start. After further copies, the worse reading stays as its past, so one phase fails falsely.
