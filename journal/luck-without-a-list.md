@@ -44,8 +44,8 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 
 The first 5,000 inputs had no failure. I then added loss, wrong clocks, outages of a site and exceptions, and the next 4,124 had six:
 
-- Two large resolvers had bad luck in 3 and 4 of 1,000 seeds. A `go` allows one in a hundred, so the test now measures that share where only one seed of the 16 is a `no-go`.
-- Three fleets of 300 with 30% loss were at their limit by the luck of their packets, which is no timer. Fleets no longer draw loss there.
+- Two large resolvers had bad luck in 3 and 4 of 1,000 seeds, which a `go` allows. The test does not excuse them, so a large run of it fails there.
+- Three fleets of 300 with 30% loss were at their limit by the luck of their packets, which is no timer. That is the open bug below, and the generator still draws them.
 - A fleet of 300 was at its limit by the hours of its helpers. **That is still open**, with a test that is expected to fail. Any count of many small draws can lie near a limit. The cure would be to ask of a `go` a margin of a few standard deviations of that count.
 
 ## Wrong guesses

@@ -131,11 +131,7 @@ func closeCall(seed uint64) populationtest.Case {
 	if upstream == "" && strings.Contains(c.Plan, "sites:") {
 		upstream = g.maybe(2, ", site: b")
 	}
-	life := g.life()
-	if strings.HasPrefix(size, "count: 300") { // Small resolvers keep their luck with packets, which is no timer.
-		life, _, _ = strings.Cut(life, ", loss:")
-	}
-	c.Groups += fmt.Sprintf("- {name: isp, %s, %s%s}\n", size, life, upstream)
+	c.Groups += fmt.Sprintf("- {name: isp, %s, %s%s}\n", size, g.life(), upstream)
 	return c
 }
 
@@ -191,24 +187,10 @@ func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (f
 		for _, seed := range goes[i][:min(len(goes[i]), mostRehearsed)] {
 			phase := run(t, newJob(t, p, pop, seed))[i]
 			t.Log("close call:", phase.Reason())
-			if phase.Decision == report.Go && (count > 1 || !isRare(t, p, pop, i)) {
+			if phase.Decision == report.Go {
 				found = append(found, fmt.Sprintf("%s is a go on seed %d, and a no-go on %d of %d", phase.Step, seed, count, seeds))
 			}
 		}
 	}
 	return found, differ
-}
-
-// isRare reports whether a phase is a no-go on at most one seed in a hundred, which a go allows.
-func isRare(t *testing.T, p *plan.Plan, pop *population.Population, phase int) bool {
-	t.Helper()
-	const seeds = 1000
-	noGoes := 0
-	for seed := range uint64(seeds) {
-		if must.Have(newJob(t, p, pop, seed).ByTheRecords(t.Context()))[phase].Decision == report.NoGo {
-			noGoes++
-		}
-	}
-	t.Logf("it is a no-go on %d of %d seeds", noGoes, seeds)
-	return noGoes <= seeds/100
 }
