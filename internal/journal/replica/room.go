@@ -143,18 +143,23 @@ func (c *Core) leavesToOthers(entries []*raftpb.Entry) bool {
 	if sizeOf(entries) <= c.room {
 		return false
 	}
+	for _, logged := range entries {
+		if e, ok := decodeEntry(logged.GetData()); ok && logged.GetType() == raftpb.EntryNormal && c.needsRoom(e) {
+			return c.othersSuffice()
+		}
+	}
+	return false
+}
+
+// othersSuffice reports whether the other voters can make a majority without this replica.
+func (c *Core) othersSuffice() bool {
 	voters, able := c.store.roster.Names(Voter), 0
 	for _, p := range c.others(voters) {
 		if c.hears(p) && p.counts() && !p.full {
 			able++
 		}
 	}
-	for _, logged := range entries {
-		if e, ok := decodeEntry(logged.GetData()); ok && logged.GetType() == raftpb.EntryNormal && c.needsRoom(e) {
-			return 2*able > len(voters)
-		}
-	}
-	return false
+	return 2*able > len(voters)
 }
 
 // skipLogFor applies point 25 on a leader: Raft offers the checkpoint once its log no longer reaches back to the peer.
@@ -188,10 +193,11 @@ func (c *Core) dropAhead() {
 }
 
 // lacksRoomFor reports whether a page of a download has more blobs than fit. The state's second copy is paid for.
-// A blob is written only once here, so it takes less room than in the log. A page that drops others may borrow.
+// A blob is written only once here, so it takes less room than in the log. A page that drops others may borrow, and
+// so may any that the majority needs, by point 24.
 func (c *Core) lacksRoomFor(page *Page) bool {
 	room := 2 * c.room
-	if len(page.Dropped) > 0 {
+	if len(page.Dropped) > 0 || !c.othersSuffice() {
 		room += disk.Reserve / 2
 	}
 	return page.From >= blobPrefix && len(page.Records) > 0 && Message{Page: page}.size() > room

@@ -85,3 +85,39 @@ func TestAFullFollowerFetchesLargeInputsInThePlaceOfDeletedOnes(t *testing.T) {
 	}
 	known.Issue(t, wrong, staysFull)
 }
+
+func TestAFollowerWithoutRoomTakesASmallCheckpointOnceItIsNeeded(t *testing.T) {
+	s := newScriptWith(t, "ABC", func(cfg *replica.CoreConfig) { cfg.PageBytes = 300 })
+	_, drop := s.upload("A", randomBlobs(1, 10), "ABC")
+	s.actors["C"].disk.Limit(3500) // That is no room, but it holds a few small records.
+	s.run("ABC")
+	s.upload("A", randomBlobs(3, 200), "ABC")
+	s.save("A", drop, "ABC")
+	s.run("ABC")
+	s.run("AC")
+	if !s.propose("A", "drop ", "AC").ok {
+		t.Error("no deletion is saved without B")
+	}
+}
+
+func TestARestartBesideAFullDiskStopsNoRead(t *testing.T) {
+	readsAfterARestart := func(free int) bool {
+		s := newScript(t, "ABC")
+		s.actors["C"].disk.Limit(free)
+		s.run("ABC")
+		s.upload("A", randomBlobs(20, 4<<10), "ABC")
+		s.restart("B")
+		s.run("ABC")
+		s.run("ABC")
+		return s.read("A", "ABC").ok && s.actors["B"].Status().CaughtUp
+	}
+	if !readsAfterARestart(1 << 20) {
+		t.Fatal("no read is answered although every disk has room")
+	}
+	stopped := errors.New("the restarted replica waits for one that cannot catch up")
+	var wrong error
+	if !readsAfterARestart(30 << 10) {
+		wrong = stopped
+	}
+	known.Issue(t, wrong, stopped)
+}

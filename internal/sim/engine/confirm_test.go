@@ -137,6 +137,7 @@ func TestAStormIsDecidedByHowLongItReallyLasts(t *testing.T) {
 }
 
 func TestAPlayIsTheSameFromAnyFirstPhase(t *testing.T) {
+	t.Parallel()
 	whole := run(t, bearable.job())
 	for first := 1; first < len(whole); first++ {
 		later, _, _ := rehearse(t, bearable.job(), first)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAShortPlanIsLongEnoughOnlyIfEverybodyRestartsAfterItsLastChange(t *testing.T) {
+	t.Parallel()
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01
 end: 30h
@@ -43,6 +44,7 @@ limits: {users_failing: 1%}`)))
 }
 
 func TestAStepThatAFaultHidesFromEverybodyIsNoGo(t *testing.T) {
+	t.Parallel()
 	const (
 		during = "from: 59d, for: 9d"
 		before = "from: 59d, for: 2d"

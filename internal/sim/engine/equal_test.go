@@ -36,6 +36,7 @@ func TestEqualsPlainScheduler(t *testing.T) {
 }
 
 func TestPlayAllGivesTheWholeLoadAfterMillionsOfTries(t *testing.T) {
+	t.Parallel()
 	const seed = 880019
 	p, pop := populationtest.New(seed).Load(t)
 	compareWithPlain(t, newJob(t, p, pop, seed))
@@ -51,6 +52,7 @@ func TestPlayAllGivesTheWholeLoadOfResolversThatRetryForMonths(t *testing.T) {
 
 // Random cases meet these only once in hundreds.
 func TestEqualsPlainSchedulerInRareCases(t *testing.T) {
+	t.Parallel()
 	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
 	for name, groups := range map[string]string{
 		"a forwarder's series of probes ends on one that is lost": `

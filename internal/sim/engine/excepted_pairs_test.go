@@ -85,6 +85,7 @@ groups:
 }
 
 func TestAddingAnExceptedFaultMakesNoGo(t *testing.T) {
+	t.Parallel()
 	decisive := func(text string) report.Phase {
 		planText, groups, _ := strings.Cut(text, "groups:")
 		people := must.Have(population.Parse("people.yaml", []byte("groups:"+groups)))

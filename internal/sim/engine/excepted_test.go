@@ -54,6 +54,7 @@ func TestAnExceptedCauseHidesNoOther(t *testing.T) {
 }
 
 func TestAnExceptedCacheHidesNoFaultOfItsClients(t *testing.T) {
+	t.Parallel()
 	const failing, stale, sound = "upstream-failing", "updates: manual", "upstream: cache, anchors: [A, B]"
 	const off = "offline: [{at: 59d, for: 30d}]"
 	for _, c := range []struct {

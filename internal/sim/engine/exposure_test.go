@@ -33,6 +33,7 @@ func afterTheft(t *testing.T, fields string, edits ...string) *engine.Job {
 }
 
 func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
+	t.Parallel()
 	const fixed = "updates: manual, anchors: [A, B]"
 	frozen := []string{"name: far", "name: far, frozen: [{from: 8d, for: 45d}]"}
 	for _, c := range []struct {

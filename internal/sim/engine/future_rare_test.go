@@ -22,6 +22,7 @@ limits: {users_failing: 1%}
 `
 
 func TestTheFutureReachesNoPhaseThroughAResolver(t *testing.T) {
+	t.Parallel()
 	const cache = "groups:\n- {name: cache, count: 1, software: bind}\n"
 	for future, c := range map[string]struct {
 		day                      int64

@@ -55,6 +55,7 @@ var ownFaults = map[string]string{
 }
 
 func TestNoExceptedFaultHidesAHarmFromOutside(t *testing.T) {
+	t.Parallel()
 	for _, h := range []harm{
 		{zsk: largeDenials, sites: tcpOutage},
 		{zsk: largeDenials, sites: tcpOutage + ", {name: b}", client: "site: a"},
@@ -79,6 +80,7 @@ func TestNoExceptedFaultHidesAHarmFromOutside(t *testing.T) {
 }
 
 func TestNoExceptedFaultMakesAHarmOfWhatIsNone(t *testing.T) {
+	t.Parallel()
 	for _, h := range []harm{
 		{zsk: largeDenials},
 		{zsk: largeDenials, client: forwards},
@@ -119,6 +121,7 @@ func TestAnExceptedOutageOfACacheHidesNoFaultOfThatCache(t *testing.T) {
 }
 
 func TestNoExceptedSilenceHidesAFaultThatAReplyWouldShow(t *testing.T) {
+	t.Parallel()
 	const off = "offline: [{at: 0d, for: 40d}]"
 	for cause, h := range map[string]harm{
 		"root-outage":      {sites: "{name: a}, {name: b, outages: [{from: 2d, for: 50d}]}", client: "site: b"},

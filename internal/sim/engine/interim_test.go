@@ -71,6 +71,7 @@ func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
 }
 
 func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
+	t.Parallel()
 	_, _, usual := polled(t, bearable.job(), 0)
 	phases, _, rounds := polled(t, must.Have(bearable.job().WithBudget(1)), 0)
 	if p := phases[1]; p.Decision != report.Go || p.Played.Events < 2 || rounds["decisions"] != usual["decisions"] {
@@ -79,6 +80,7 @@ func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
 }
 
 func TestPollsChangeNothingWhereTheBudgetEndsAPlay(t *testing.T) {
+	t.Parallel()
 	s := storm{sites: withCapacity(2), groups: bearable.groups}
 	job := must.Have(s.job().WithBudget(run(t, s.job())[1].Played.Events * 9 / 10))
 	phases, _, _ := polled(t, job, 0.7)
@@ -156,6 +158,7 @@ func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
 }
 
 func TestAPlayThatEndsEarlyBlamesNobodyWhomDropsWouldSpare(t *testing.T) {
+	t.Parallel()
 	// The unknown users rule out a go, so the budget applies.
 	job := hiddenWithdrawal(t, "35d", learners+"{name: box, count: 1, users: 8000, updates: opaque}")
 	if slices.ContainsFunc(run(t, job), isNoGo) {

@@ -89,6 +89,7 @@ func TestASiteThatArrivesTakesItsShareOfTheLoad(t *testing.T) {
 }
 
 func TestEachChangeOfASiteHoldsFromItsDate(t *testing.T) {
+	t.Parallel()
 	const burst = "[{name: g, count: 500, software: unbound, edns: 512, restarts: [{every: 10d, offset: 5d}]}]"
 	for _, c := range []struct{ sites, groups, fails string }{
 		{"[{name: a, changes: [{at: 11d, max_reply: 512}, {at: 25d, max_reply: 1232}]}]",

@@ -14,6 +14,7 @@ import (
 
 // A long plan plays like resolvers together, and a short one plays them as they come.
 func TestTheOrderOfPlayChangesNoRecordOrDigest(t *testing.T) {
+	t.Parallel()
 	pop := must.Have(population.Parse("population.yaml", []byte(`groups:
   - {name: cache, count: 2, software: bind}
   - {name: clients, count: 8, upstream: cache, software: unbound}

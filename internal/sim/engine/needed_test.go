@@ -112,6 +112,7 @@ steps: [{id: review, at: 1h}]`
 
 // A resolver that rejects every reply asks each site in turn, and the census may count none of these.
 func TestASmallSiteIsPlayedForTheFloodsOfAnothersResolvers(t *testing.T) {
+	t.Parallel()
 	const sites = "sites: [{name: a, share: 99.9%}, {name: b, share: 0.1%, tcp_per_second: 1}]"
 	const groups = ` [{name: small, count: 130000, validation: off},
   {name: stale, count: 8, software: bind, updates: manual, edns: 512, anchors: [other]}]`

@@ -55,6 +55,7 @@ steps: [{id: review, at: 1h}]`, `
 }
 
 func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
+	t.Parallel()
 	const either = "updates: opaque, candidates: [{software: unbound}, {software: dnsmasq, %s}]"
 	for _, c := range []struct{ cache, client string }{
 		{"site: b", "software: powerdns, upstream: cache"},
@@ -135,6 +136,7 @@ func TestADnsmasqWithSeveralCachesHidesNoShortage(t *testing.T) {
 }
 
 func TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		outage, software string
 		want             report.Decision

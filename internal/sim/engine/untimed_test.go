@@ -25,6 +25,7 @@ steps: [{id: publish, at: 2d, publish: [B]}]
 limits: {users_failing: 1%%, except: [offline]%s}`
 
 func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
+	t.Parallel()
 	const brief = ", peak: 100%, after: 1h, for: 12h"
 	const restart, inStep = "count: 1, born: 4h, restarts: [{at: 90h}]", "software: dnsmasq, born: 4h"
 	for _, c := range []struct {
@@ -65,6 +66,7 @@ func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
 // A plain cache that starts may have fetched at any hour. If one such hour fails a client, it must not validate.
 func TestNoClientValidatesByTheHourOfAPlainCachesStart(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	failures := 0
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -290,6 +292,7 @@ func TestAnExceptedCauseHidesNoDoubtOfATimer(t *testing.T) {
 // replayed. The plan passes check from a wait of 32 days on.
 func TestNoGoRestsOnTheHourOfSmallPlainCachesInStep(t *testing.T) {
 	testsize.Long(t)
+	t.Parallel()
 	failures := 0
 	for _, client := range []string{"rfc5011", "unbound", "bind", "knot"} {
 		for wait := 32 * 24; wait <= 35*24; wait += 12 {
@@ -320,6 +323,7 @@ func TestNoGoRestsOnTheHourOfSmallPlainCachesInStep(t *testing.T) {
 // The root is frozen at the publication, so every hold-down begins late. A restart of the cache at the switch leaves
 // no old set by which one could still end.
 func TestAHoldDownThatBeginsLateNeedsItsLeewayToo(t *testing.T) {
+	t.Parallel()
 	const pair = `
 - {name: isp-%s, count: 1, software: bind, updates: manual, anchors: [A, B], restarts: [{at: %dh1m}],
    settings_before: [{%s, edns: 4000}]}
@@ -348,6 +352,7 @@ func TestAHoldDownThatBeginsLateNeedsItsLeewayToo(t *testing.T) {
 }
 
 func TestASightingJustBeforeABreakIsNoSureOne(t *testing.T) {
+	t.Parallel()
 	const (
 		box = "\n- {name: %s, count: 1, settings_before: [{%s, edns: 4000}]%s}"
 		// It closes the zone, and leaves the last change open.
