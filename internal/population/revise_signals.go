@@ -147,6 +147,9 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 			return err
 		}
 		m.copy(new(newcomers[id]), id, missed)
+		if err := m.share(id); err != nil {
+			return err
+		}
 	}
 	for i := range v.news {
 		if r := &v.news[i]; r.HasDatedSignal() {
@@ -215,6 +218,36 @@ func (m *signalMatcher) missedBy(id string) (missed facts.Set, _ error) {
 		missed = m.from.world.Against(m.recordOf(id), missed)
 	}
 	return missed, cmp.Or(err, m.records.err)
+}
+
+// share leaves a resolver only the bad news of its signals, once a newcomer shows that they may be another's.
+func (m *signalMatcher) share(newcomer string) error {
+	ids, err := m.rowsOf(&m.known, newcomer)
+	earlier := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.newcomers[id].ID != "" })
+	if areOne(ids) || !areOne(earlier) {
+		return err
+	}
+	world := m.from.world
+	for _, id := range earlier {
+		record := m.records.record(id)
+		if record.IsOnlySignals() {
+			continue
+		}
+		signals := world.Signals(record)
+		heard := world.Against(record, signals)
+		had, kept := world.SignalRows(signals), world.SignalRows(heard)
+		for _, cells := range had {
+			row := inventory.Row{ID: id, Group: facts.SignalGroup} // A row of no file is a retraction.
+			row.SetCells(&cells)
+			if !slices.Contains(kept, cells) && m.records.canRetract(id, &row) {
+				m.copies = append(m.copies, row)
+			}
+		}
+		if !slices.Equal(had, kept) {
+			m.copy(new(m.newcomers[newcomer]), id, heard)
+		}
+	}
+	return err
 }
 
 // recordOf also has one for a newcomer.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
 )
 
 // Signals returns the keys that were signalled of a resolver, with their dates.
@@ -22,31 +23,65 @@ func (r Record) IsOnlySignals() bool {
 }
 
 // Against returns what counts against a resolver of some signals that another at its address may have sent. They give
-// it no key that it was not seen with otherwise, and take away no stolen one. But one that follows RFC 5011 may have
-// learned the keys that come with a lack.
+// it no key that it had not been seen with by then, and take away no stolen one. But one that follows RFC 5011 may
+// have learned the keys that come with a lack. Other bad news that comes with such a key leaves a doubt.
 func (w *World) Against(record Record, signals Set) (heard Set) {
 	record.Facts = slices.DeleteFunc(slices.Clone(record.Facts), func(f Fact) bool { return f.isSignal() })
 	var row value.Row
 	if record.Exists() {
 		row = w.Derive(record).Row
 	}
-	own := w.newLook(event{}, row[value.Anchors], row[value.Learned]).trusted
+	learns := row[value.Updates] == "" || row[value.Updates] == automatic
 	for _, f := range signals {
-		held, _ := w.anchors(f.Value)
-		switch {
-		case w.ofPlan(held)&^own == 0:
-		case w.newerThan(held, f.Dates.Last()) == 0:
-			continue
-		case row[value.Updates] != "" && row[value.Updates] != automatic:
-			held &= own
+		shown, _ := w.anchors(f.Value)
+		for _, days := range f.Dates.appendRuns(nil) {
+			for at := days.first; at <= days.last; at += day {
+				if held, counts := w.against(shown, w.seenBy(record, &row, at), at, learns); counts {
+					f.Value, f.Dates = w.asAnchors(w.orOther(held)), on(at)
+					heard = heard.With(f)
+				}
+			}
 		}
-		if w.ofPlan(held) != 0 {
-			held |= own & w.plan.Stolen
-		}
-		f.Value = w.asAnchors(w.orOther(held))
-		heard = heard.With(f)
 	}
 	return heard
+}
+
+// seenBy returns the keys that a record, which gives a row, showed before a date.
+func (w *World) seenBy(record Record, row *value.Row, at int64) keyset.Keys {
+	trusted := func(row *value.Row) keyset.Keys {
+		return w.newLook(event{}, row[value.Anchors], row[value.Learned]).trusted
+	}
+	if w.dateOfLook(row[value.ObservedAt], row[value.Learned]) < at {
+		return trusted(row)
+	}
+	if before, exists := w.before(record, at, nil); exists {
+		return trusted(new(w.Derive(before).Row))
+	}
+	return trusted(row) & w.plan.Image
+}
+
+// against returns the keys with which one day's signal counts, if it does. With none, it is a doubt.
+func (w *World) against(held, own keyset.Keys, at int64, learns bool) (_ keyset.Keys, counts bool) {
+	stolen := held & w.plan.Stolen
+	switch {
+	case w.ofPlan(held)&^own == 0:
+	case w.newerThan(held, at) != 0:
+		if !learns {
+			held &= own
+		}
+	case !w.verifies(held, at):
+		held = 0
+	case stolen == 0 || w.verifies(stolen, at):
+		return 0, false
+	case learns:
+		held = 0
+	default:
+		held = held&own | stolen
+	}
+	if w.ofPlan(held) != 0 {
+		held |= own & w.plan.Stolen
+	}
+	return held, true
 }
 
 // SignalRows returns a row for each day of each of some signals.

@@ -1,0 +1,59 @@
+package population_test
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/plan"
+)
+
+const (
+	fixedRow    = "id,updates,anchors,observed_at\n192.0.2.1:1,manual,K1,20d"
+	twinRow     = "id\n192.0.2.1:2"
+	lookWithK2  = "id,anchors,observed_at\n192.0.2.1:1,K1 K2,70d"
+	signalsHead = "id,source,anchors,observed_at\n192.0.2.1,signal,"
+)
+
+func TestASharedSignalsBadNewsCountsBesideAnUnseenKey(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
+		"publish: [K2]}, {id: switch, at: 60d, sign: [K2], compromise: [K1]}", 1))))
+	for signal, isBad := range map[string]bool{"K2,50d": true, "K1 K2,90d": true, "K1 K2,50d": false, "K2,90d": false} {
+		for _, updates := range []string{"automatic", "manual"} {
+			rows := strings.Replace(fixedRow, "manual", updates, 1) + "\n192.0.2.1:2,,,"
+			was := bind(p, must.Have(combine("i.csv", rows)))
+			is, _ := revise(t, p, was, signalsHead+signal)
+			counts := !reflect.DeepEqual(drawAll(was)["192.0.2.1:1"].Behaviours, drawAll(is)["192.0.2.1:1"].Behaviours)
+			same(t, []any{signal, updates, isBad, false}, []any{signal, updates, counts, trustsK2(is, "192.0.2.1:1")})
+		}
+	}
+}
+
+func TestALateTwinTakesBackTheKeyThatASignalGave(t *testing.T) {
+	const sound = signalsHead + "K1 K2,60d"
+	for files, want := range map[string]bool{
+		sound: true, sound + "|" + twinRow: false, sound + "|" + twinRow + "\n192.0.2.1:3": false,
+		sound + "|" + twinRow + "|-" + sound: false, sound + "|" + twinRow + "|" + sound: false,
+	} {
+		same(t, []any{files, want}, []any{files, trustsK2(after(t, fixedRow+"|"+files), "192.0.2.1:1")})
+	}
+}
+
+func TestALaterLookLetsNoSharedSignalGiveItsKey(t *testing.T) {
+	const twins, sound = fixedRow + "|" + twinRow + "|", signalsHead + "K1 K2,60d"
+	checkMembers(t, "the look first", membersOf(t, after(t, twins+lookWithK2+"|"+sound)),
+		membersOf(t, after(t, twins+sound+"|"+lookWithK2)))
+}
+
+func TestASharedSignalLosesTheKeyOfARetractedLook(t *testing.T) {
+	kept := errors.New("the signal still gives the key")
+	var wrong error
+	files := []string{fixedRow, twinRow, lookWithK2, signalsHead + "K1 K2,80d", "-" + lookWithK2}
+	if trustsK2(after(t, strings.Join(files, "|")), "192.0.2.1:1") {
+		wrong = kept
+	}
+	known.Issue(t, wrong, kept)
+}
