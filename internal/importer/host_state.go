@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -22,12 +23,20 @@ type stateReading struct {
 	*inventoryImport
 	host.State
 	trusted, pending map[string]host.HeldKey
+	// listed holds the anchors of its configuration, if those are known.
+	listed []string
+	// maxTTL is the longest time for which it keeps a set, or zero if that is not known.
+	maxTTL int64
 }
 
 // describeState is for a resolver whose own record of its keys is at hand. It says why that is no
 // proof that it tracks them, if it is not. It may add to the doubts that leave every verdict open.
 func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts *[]string) (string, []string) {
 	s := im.readState(row, r.State, doubts)
+	s.maxTTL = r.MaxTTL
+	if software, isBuiltIn := profile.Builtin(row.cells["software"]); isBuiltIn {
+		s.maxTTL = cmp.Or(r.MaxTTL, software.MaxTTL)
+	}
 	saved := im.savedAt(&s.State)
 	reason := s.stuck(im.copied())
 	row.late = im.Observed.IsZero() && s.stuck(im.Now) != ""
@@ -36,13 +45,16 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	}
 	im.date(row, latest(saved, im.Observed, lastChange(&s.State)))
 
+	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
+	if isListed {
+		s.listed = im.ownAnchors(row, r)
+	}
 	asWritten := s.learned(learnedRecords)
 	untaken := s.holdBackUnconfirmed(row)
 	trusted := slices.Sorted(maps.Keys(s.trusted))
 	image := im.guessImage(r, trusted, slices.Collect(maps.Keys(s.pending)), latest(saved, im.Observed))
-	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
 	if isListed {
-		image = im.ownAnchors(row, r)
+		image = s.listed
 	}
 	row.guessedImage = !isListed && reason == ""
 	var candidates []string
@@ -92,7 +104,8 @@ func (row *hostRow) isReadOnly() bool {
 }
 
 func (im *inventoryImport) readState(row *hostRow, state *host.State, doubts *[]string) *stateReading {
-	s := &stateReading{im, *state, map[string]host.HeldKey{}, map[string]host.HeldKey{}}
+	s := &stateReading{inventoryImport: im, State: *state}
+	s.trusted, s.pending = map[string]host.HeldKey{}, map[string]host.HeldKey{}
 	s.Keys = slices.Clone(s.Keys)
 	inTrueTime, isKnown := im.clockOf(row.given)
 	for _, timer := range []*time.Time{&s.LastProbe, &s.LastSuccess, &s.NextProbe} {
@@ -156,6 +169,15 @@ func (im *inventoryImport) ttlBefore(date time.Time) time.Duration {
 	return time.Duration(ttl) * time.Second
 }
 
+// keptFor returns how long the resolver keeps such a set.
+func (s *stateReading) keptFor(date time.Time) time.Duration {
+	ttl := s.ttlBefore(date)
+	if s.maxTTL > 0 && s.maxTTL < int64(ttl.Seconds()) {
+		return time.Duration(s.maxTTL) * time.Second
+	}
+	return ttl
+}
+
 // patience returns how long after one probe the next is overdue: it has then let one pass. Without a date for the
 // copy, or a plan for the TTL, that is the longest wait of any resolver.
 func (s *stateReading) patience(copied time.Time) time.Duration {
@@ -211,7 +233,7 @@ func (s *stateReading) verifiesFrom(from, to time.Time) bool {
 
 // failsForNoReason reports whether it has outlived its copy of the key set, for a reason that no row describes.
 func (s *stateReading) failsForNoReason() bool {
-	expired := s.LastSuccess.Add(s.ttlBefore(s.LastProbe))
+	expired := s.LastSuccess.Add(s.keptFor(s.LastProbe))
 	return s.Failing && s.LastProbe.After(expired) && s.verifiesFrom(s.LastProbe, s.LastProbe)
 }
 
@@ -234,11 +256,22 @@ func (s *stateReading) vouchersOf(row *hostRow, name string) (older []string) {
 			older = append(older, other)
 		}
 	}
-	if len(older) == 0 { // They may have been revoked since, and even be forgotten.
-		today := s.stateAt(latest(s.savedAt(&s.State), s.Observed, since))
-		older = without(s.stateAt(since.Add(-holdDown)).Signers, append([]string{name}, today.Published...))
+	if len(older) == 0 {
+		older = s.forgottenVouchersOf(name)
 	}
 	return sortedSet(older)
+}
+
+// forgottenVouchersOf returns the keys that may have vouched for a state's oldest key, and have been revoked since.
+// There are none if its configuration lists that key, or if no hold-down can have ended at its date.
+func (s *stateReading) forgottenVouchersOf(name string) []string {
+	key := s.trusted[name]
+	today := s.stateAt(latest(s.savedAt(&s.State), s.Observed, key.Since))
+	gone := without(s.stateAt(key.Since.Add(-holdDown)).Signers, append([]string{name}, today.Published...))
+	if slices.Contains(s.listed, name) || !key.Unconfirmed && signsWithout(s.stateAt(key.Since), gone) {
+		return nil
+	}
+	return gone
 }
 
 // signsWithout reports whether none of some keys signs.

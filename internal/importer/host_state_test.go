@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
 )
 
 // onDay counts from the start of rolloverPlan, whose switch is on day 60.
@@ -69,6 +71,7 @@ func TestAllThatAStateSaysCounts(t *testing.T) {
 		"seen once, and failed": {unboundCopy(21, 20, pending, 1, 20), 21, "", "unknown"},
 		"failed once":           {unboundCopy(20, 19.8, valid, 0, 10), 20, "", "validates"},
 		"failing for days":      {unboundCopy(20, 17, valid, 0, 10), 20, "", "unknown"},
+		"failing past its cap":  {unboundCopy(20, 18.1, valid, 0, 10), 20, "", "unknown"},
 		"probing":               {bindCopy(21, 40), 20, "", "validates"},
 		"probe overdue":         {bindCopy(17, 40), 20, "", "unknown"},
 		"ended before":          {bindCopy(71, 58), 70, "", "validates"},
@@ -99,6 +102,16 @@ func stateRow(t *testing.T, files string, copied float64, set string) importer.C
 	})["a"]
 }
 
+// A stock Unbound probes every 12 hours, so it has let three probes pass.
+func TestAnUnboundThatIsSilentFor46HoursMayBeStuck(t *testing.T) {
+	var wrong error
+	believed := errors.New("it is taken to follow RFC 5011")
+	if stateRow(t, unboundCopy(18.1, 18.1, 2, 0, 10), 20, "")["updates"] == "automatic" {
+		wrong = believed
+	}
+	known.Issue(t, wrong, believed)
+}
+
 func TestBINDMayNotHaveTakenAKeyThatItCallsTrusted(t *testing.T) {
 	row := stateRow(t, bindCopy(71, 60.5), 70, "")
 	if !strings.Contains(row["learned"], "new@") || !strings.Contains(row["candidates"], `learned: [{"key":"new"}`) {
@@ -127,6 +140,25 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 	} {
 		if row["seen_before"] != "" || row["updates"] != "automatic" {
 			t.Errorf("got %v", row)
+		}
+	}
+}
+
+func TestARevocationDoesNotMakeTheKeyOfANewStateLate(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Steps = append(p.Steps, plan.Step{ID: "revoke", At: 80 * input.Day, Revoke: []string{"old"}})
+	bind := regexp.MustCompile(` KEYDATA .*\$OLD\n`).ReplaceAllString(bindCopy(91, 70), "")
+	for name, c := range map[string]struct {
+		files  string
+		isLate bool
+	}{
+		"an Unbound":               {strings.Replace(unboundCopy(90, 90, 2, 0, 70), ". IN DNSKEY $OLD", ";", 1), false},
+		"a BIND that lists it":     {strings.Replace(bind, "$OLD;", "$OLD; . initial-key $NEW;", 1), false},
+		"one that had to learn it": {bind, true},
+	} {
+		row := importArchive(t, c.files, func(o *importer.InventoryOptions) { o.Plan, o.Observed = p, onDay(90) })["a"]
+		if strings.Contains(row["learned"], "new@") != c.isLate || row["seen_before"] != "" {
+			t.Errorf("%s: got %v", name, row)
 		}
 	}
 }
