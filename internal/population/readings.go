@@ -90,7 +90,7 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 		for i := r.timeline.SetAt(to); i >= 0; i-- {
 			then := &r.timeline.Sets[i]
 			if keysOf(then)&key != 0 {
-				seconds += b.RunsIn(keyset.Span{From: then.From, To: to})
+				seconds += b.RunsIn(keyset.Span{From: then.From, To: to}, then.Bytes)
 			}
 			to = then.From
 		}
@@ -108,7 +108,8 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 		}
 	}
 	return slices.ContainsFunc(seen.Learned, func(l Learned) bool {
-		return l.Key&pending&lacking != 0 && b.RunsIn(keyset.Span{From: l.PendingSince + holdDown, To: seen.At}) > wait
+		overdue := keyset.Span{From: l.PendingSince + holdDown, To: seen.At}
+		return l.Key&pending&lacking != 0 && b.RunsIn(overdue, set.Bytes) > wait
 	})
 }
 

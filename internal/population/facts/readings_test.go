@@ -19,6 +19,7 @@ func TestTheWorstReadingOfALookCounts(t *testing.T) {
 		bind, stuck = "id,software\na,bind", "unknown unknown"
 		byHand      = "id,updates\na,manual"
 		image       = "id,observed_at,anchors\na,"
+		traffic     = "id,source,observed_at,"
 	)
 	for _, c := range []struct {
 		name, registered string
@@ -49,6 +50,11 @@ func TestTheWorstReadingOfALookCounts(t *testing.T) {
 		{"one that ended days ago", unbound, []string{state + "44d,K1 K2@11d"}, stuck},
 		{"a signal just after the hold-down", unbound, []string{signal + "41d,K1"}, healthy},
 		{"days after it", unbound, []string{signal + "44d,K1"}, stuck},
+		{"after a harmless change of buffer", unbound,
+			[]string{traffic + "edns\na,traffic,44d,1400", traffic + "edns\na,traffic,51d,1232", signal + "54d,K1"}, stuck},
+		{"after one that let the set through", "id,software,tcp\na,unbound,false",
+			[]string{traffic + "edns\na,traffic,44d,512", traffic + "edns\na,traffic,51d,4096", signal + "54d,K1"},
+			"unknown validates fails"}, // Without TCP, it cannot get the larger set of the revocation.
 		{"the operator's own row", unbound, []string{image + "44d,K1"}, stuck},
 	} {
 		pop := after(t, c.registered, c.updates...)

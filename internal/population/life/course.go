@@ -52,11 +52,14 @@ func (b *Behaviour) StickTo(keys keyset.Keys) {
 	b.SeenBefore, b.Installs = nil, nil
 }
 
-// RunsIn returns for how much of a span it runs, with the settings that it has when it is last observed.
-func (b *Behaviour) RunsIn(span keyset.Span) int64 {
+// RunsIn returns for how much of a span it runs, since the last mend before its last look that let it learn from
+// key sets of some size.
+func (b *Behaviour) RunsIn(span keyset.Span, size int) int64 {
 	span.From = max(span.From, b.Born, -input.MaxDuration)
 	for i := 0; i < len(b.Mends) && b.Mends[i].At < b.ObservedAt; i++ {
-		span.From = max(span.From, b.Mends[i].At)
+		if at := b.Mends[i].At; !b.At(at-1).canLearn(size) && b.At(at).canLearn(size) {
+			span.From = max(span.From, at)
+		}
 	}
 	seconds := max(span.To-span.From, 0)
 	for _, outage := range b.Outages {
@@ -64,6 +67,13 @@ func (b *Behaviour) RunsIn(span keyset.Span) int64 {
 		seconds -= max(out.To-out.From, 0)
 	}
 	return seconds
+}
+
+// canLearn reports whether none of its settings is a plain reason to miss a key in a set of some size.
+func (b *Behaviour) canLearn(size int) bool {
+	carries := b.TCP || size <= b.EDNS && (b.Fragments || size <= b.Unfragmented())
+	return b.TracksKeys() && b.State == Kept && carries && b.LossPPB < draw.Billion/2 &&
+		max(b.ClockOffset, -b.ClockOffset) < input.Day
 }
 
 // IsGivenKeys reports whether a helper, an install or a promise may give it any from one second to another.
