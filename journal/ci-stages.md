@@ -38,7 +38,7 @@ At 42831560 CI took 32 to 36 minutes, much of that on idle cores.
 | The second stage | It began only after that tail, and its race detector ran two commands in turn. |
 | The fault test | `TestNoWriteWaitsForAChange` asked for every core in the middle of a fair queue. So the 38 tests behind it waited for `TestEveryRound`, which took 275 s. |
 
-The first two stages are now one, in which the scripts that only compute have a low priority. The long tests of the engine, the fast path and overload run side by side. The timed test of changes runs before the parallel ones.
+The first two stages are now one, in which the scripts that only compute have a low priority. The long tests of the engine, the fast path and overload run side by side. The timed test of changes runs before the parallel ones. Four processes share the replica's tests under the race detector, and `remedy`'s thorough cases, which end on a few cores, run beside both stages.
 
 **A wrong guess.** At first the short tests and the model check had the low priority too. A processor is shared by thread, so among 400 threads a script with one got a twelfth of a core, and six packages of the short tests passed their ten minutes. They now have the usual priority.
 

@@ -14,6 +14,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - Founders that d9cac0c3 removed ask the coordinators only once, as they start. The spin models do not cover founding.
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements did not repeat that.
 - A cluster that was never restored accepts another cluster's backup. Disk quotas are not seen. On a cluster, a dry run's branch shuts the last release out.
+- Fragmented free pages count as room, so uploads can eat the reserve. `test/faults` fills no disk.
 - Under faults, deleting a missing run exits 3 and not 2. `cluster recover` exits 1 on a damaged survivor. `backup --data` fails while `up` runs without `authority/`. A revoked worker once ran on for 35 s after a recovery.
 
 **The scheduler**
@@ -71,6 +72,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
 - [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states. Their two Knots that validated falsely (seeds 6020 and 8051) are known issues, with tests.
+- A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation. An Unbound or Knot that was repaired by hand after the switch, and first copied after the revocation, does not show its past outage.
 - A `watch` that keeps running has no guard of memory: it took 543 MiB on a budget of 64. One unreadable subfolder may drop all its captures.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 

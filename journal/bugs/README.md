@@ -46,6 +46,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
 | [another-log-answered-for-a-posted-finding](another-log-answered-for-a-posted-finding.md) | Another log of its day answered for a posted finding |
 | [any-reason-cleared-the-losses](any-reason-cleared-the-losses.md) | Any reason cleared the count of dropped resolvers |
+| [any-setting-excused-missed-probes](any-setting-excused-missed-probes.md) | Any change of a setting excused missed probes |
 | [api-dropped-a-repeated-field](api-dropped-a-repeated-field.md) | The API dropped a field that was given twice |
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
 | [api-replaced-bytes-that-are-not-utf-8](api-replaced-bytes-that-are-not-utf-8.md) | The API replaced bytes that are not UTF-8, and saved the result |
@@ -212,9 +213,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [floods-at-rest](floods-at-rest.md) | A phase's dropped queries could depend on the pace of its play |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [folder-without-ports-was-ruined](folder-without-ports-was-ruined.md) | A restored folder was ruined by a command before its first start |
+| [follower-without-room-took-no-checkpoint](follower-without-room-took-no-checkpoint.md) | A follower without room took no checkpoint, however small |
 | [force-guarded-only-its-own-kind](force-guarded-only-its-own-kind.md) | `--force` guarded a record only against its own kind |
 | [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |
 | [forced-backup-dropped-a-study](forced-backup-dropped-a-study.md) | `backup --force` dropped the only copy of a study |
+| [forecasts-made-a-client-opaque](forecasts-made-a-client-opaque.md) | A client's forecasts made it opaque in one drawing and not in another |
 | [foreign-tag-day-was-dropped](foreign-tag-day-was-dropped.md) | A day with only foreign tags was passed over |
 | [foreign-tag-passed-for-a-key](foreign-tag-passed-for-a-key.md) | A foreign tag passed for the key that a resolver lacked |
 | [forgery-stopped-binds-probes](forgery-stopped-binds-probes.md) | The exam's forged key set stopped a BIND's probes |
@@ -546,6 +549,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [replica-started-slowly-after-a-power-cut](replica-started-slowly-after-a-power-cut.md) | A replica started slowly after a power cut |
 | [respelled-id-lost-its-facts](respelled-id-lost-its-facts.md) | A new population lost the facts of an id in another spelling |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
+| [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | A restart beside a full disk stops the journal |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
 | [restart-would-bring-a-stolen-key-back](restart-would-bring-a-stolen-key-back.md) | A restart would bring a stolen key back, and nobody was exposed |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
@@ -570,6 +574,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [review-took-a-replica-over-its-budget](review-took-a-replica-over-its-budget.md) | The review of saved logs took a replica over its budget |
 | [revised-stakes-forgot-clients-without-users](revised-stakes-forgot-clients-without-users.md) | Revised stakes forgot a cache's clients without users |
 | [revocation-in-an-upgrade-lost-the-quorum](revocation-in-an-upgrade-lost-the-quorum.md) | A revocation during an upgrade stopped the journal |
+| [revocation-invented-an-older-key](revocation-invented-an-older-key.md) | A revocation invented an older key |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
@@ -624,6 +629,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [setting-was-no-break](setting-was-no-break.md) | A setting that stopped the fetches was no break |
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
+| [shared-signal-was-dropped-or-helped](shared-signal-was-dropped-or-helped.md) | A signal that two rows share was dropped, or helped one of them |
 | [shown-step-crowded-out-a-broken-server](shown-step-crowded-out-a-broken-server.md) | Servers that showed the next step crowded out a broken one |
 | [sighting-before-a-break-passed-for-sure](sighting-before-a-break-passed-for-sure.md) | A sighting just before a break passed for a sure one |
 | [signal-in-the-hold-down-spoilt-a-go](signal-in-the-hold-down-spoilt-a-go.md) | A signal in the hold-down spoilt a `go` |
@@ -671,6 +677,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
 | [state-said-more-than-was-read](state-said-more-than-was-read.md) | A state file said more than was read |
+| [state-was-timed-by-the-uncapped-ttl](state-was-timed-by-the-uncapped-ttl.md) | A state was timed by a TTL that its resolver caps |
 | [stated-estimates-had-no-past](stated-estimates-had-no-past.md) | Stated restarts, sites, MTUs and TTL caps had no past |
 | [stateless-copy-displaced-a-registered-one](stateless-copy-displaced-a-registered-one.md) | A copy without its state displaced a registered one |
 | [status-missed-a-moved-node](status-missed-a-moved-node.md) | `status` showed a moved node as down for good |
