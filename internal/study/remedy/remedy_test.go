@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -286,8 +287,13 @@ func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest
 func TestRandomRunsKeepEveryPromise(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
-	options, sound := 0, uint64(0)
-	for number := uint64(0); sound < count(2, 6); number++ {
+	var options, searched atomic.Int64
+	t.Cleanup(func() { // The cases have ended by then. -run may have left some out.
+		if uint64(searched.Load()) == count(2, 6) && options.Load() == 0 {
+			t.Error("no case has an option")
+		}
+	})
+	for number, sound := uint64(0), uint64(0); sound < count(2, 6); number++ {
 		c := populationtest.Sized(number, 12)
 		p, _ := c.Load(t)
 		for _, finding := range must.Have(check.Plan(p)).Findings {
@@ -298,22 +304,27 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 		p.Limits = &plan.Limits{UsersFailingPPB: int64(3+number%6) * input.Whole / 10, After: input.Hour}
 		text, files := string(must.Have(p.YAML())), []population.Source{groups(c.Groups), rows(c.Inventory)}
 		if number < count(3, 12) {
-			find(t, text, files...)
+			t.Run(fmt.Sprint(number, " as drawn"), func(t *testing.T) {
+				t.Parallel()
+				find(t, text, files...)
+			})
 		}
 		if !must.Have(check.Plan(p)).OK {
 			continue
 		}
 		// Few of these have a remedy. So a larger owner joins, whose trouble has one, and comes after all evidence.
-		p = sweep.Unlimited(p)
-		p.End += 4 * input.Day
-		large := fmt.Appendf(nil, "groups: [{name: large, count: 9, users: %d, restarts: {at: %ds}, "+
-			"clock_offset: -400d, clock_set_after: 6h}]", decide(t, p, files...).Users, p.End-input.Day)
-		result := find(t, string(must.Have(p.YAML())), append(files, population.Source{Name: "l.yaml", Data: large})...)
-		t.Logf("case %d: %s", number, result.Outcome())
-		options += len(result.Options)
+		t.Run(fmt.Sprint(number, " with a larger owner"), func(t *testing.T) {
+			t.Parallel()
+			p := sweep.Unlimited(p)
+			p.End += 4 * input.Day
+			large := fmt.Appendf(nil, "groups: [{name: large, count: 9, users: %d, restarts: {at: %ds}, "+
+				"clock_offset: -400d, clock_set_after: 6h}]", decide(t, p, files...).Users, p.End-input.Day)
+			joined := append(slices.Clone(files), population.Source{Name: "l.yaml", Data: large})
+			result := find(t, string(must.Have(p.YAML())), joined...)
+			t.Logf("case %d: %s", number, result.Outcome())
+			options.Add(int64(len(result.Options)))
+			searched.Add(1)
+		})
 		sound++
-	}
-	if options == 0 {
-		t.Error("no case has an option")
 	}
 }
