@@ -43,3 +43,5 @@ The first two stages are now one, in which the scripts that only compute have a 
 **A wrong guess.** At first the short tests and the model check had the low priority too. A processor is shared by thread, so among 400 threads a script with one got a twelfth of a core, and six packages of the short tests passed their ten minutes. They now have the usual priority.
 
 Go's build cache grew to 72 GB in 90 minutes of work in seven checkouts, and filled the disk during that run. The lab then reported a damaged capture.
+
+**Another.** `internal/deploy/node` failed twice under the race detector in the first stage, at a load of 400: three new replicas gave no answer for 30 s. With eight such processes to a core, their handshakes missed their deadlines for 20 s, and all sixteen then founded their journals. So that package has a short stage of its own, with its limits unchanged.
