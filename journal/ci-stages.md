@@ -28,7 +28,7 @@ The coordinator's, the worker's and the guard's tests already ran under `synctes
 
 A first whole run had five scripts of the first stage done in six minutes, and waited ten more for a few of the 400 plays. Since changes between two dates are bounded, a resolver has many more courses, and a lottery with the most load counts them all at once. `changing/35` went from 0.75 seconds to over 50, and `changing/371` from 1.3 to 24, of which the plain scheduler has half. That comparison now starts first, and runs beside all stages. The cost itself is [an open lead](open-leads.md).
 
-## Two stages
+## Fewer tails
 
 At 42831560 CI took 32 to 36 minutes, much of that on idle cores.
 
@@ -44,4 +44,4 @@ The first two stages are now one, in which the scripts that only compute have a 
 
 Go's build cache grew to 72 GB in 90 minutes of work in seven checkouts, and filled the disk during that run. The lab then reported a damaged capture.
 
-**Another.** `internal/deploy/node` failed twice under the race detector in the first stage, at a load of 400: three new replicas gave no answer for 30 s. With eight such processes to a core, their handshakes missed their deadlines for 20 s, and all sixteen then founded their journals. So that package has a short stage of its own, with its limits unchanged.
+**Another.** `internal/deploy/node` failed twice under the race detector in the first stage, at a load of 400: three new replicas gave no answer for 30 s. With eight such processes to a core, their handshakes missed their deadlines for 20 s, and all sixteen then founded their journals. `TestAnUploadGetsThroughASlowLink` then failed there in the same way. So the nodes and the replica have a short last stage for the detector, with their limits unchanged. The fault test now comes first, since it leaves cores to the two scripts in the background, which have the lowest priority.

@@ -19,7 +19,7 @@ var binary = flag.String("binary", "", "the whole `path` of the program")
 
 func TestEachKnownIssueFailsForItsReason(t *testing.T) {
 	if *binary == "" {
-		t.Skip("it needs Python: run .ci/checks.d/1-tests/known.sh")
+		t.Skip("it needs Python: run .ci/checks.d/2-tests/known.sh")
 	}
 	for line := range strings.Lines(string(must.Have(os.ReadFile("testdata/open.txt")))) {
 		name, reason, _ := strings.Cut(strings.TrimSpace(line), " ")
