@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// Own implements crew.Stagehand.
+func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*troupe.Answer, error) {
+	order := *p.order.Load()
+	p.seated.Store(place.ID, p.node.Instance)
+	s, err := p.seatFor(order, place, cue.Afresh)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { p.dismiss(place.ID) })()
+	if !cue.Afresh && !p.crew.Alone() {
+		defer p.job.way.take()()
+	}
+	return p.follow(s, order, cue)
+}
+
+// Far implements crew.Stagehand.
+func (p *play) Far(ctx context.Context, instance string, cue *link.Cue) (*troupe.Answer, error) {
+	order := *p.order.Load()
+	order.Cue, order.Blobs = cue, nil
+	if ctx.Err() == nil {
+		p.seated.Store(cue.ID, instance)
+	}
+	told, err := p.call(ctx, instance, order)
+	if err != nil {
+		return nil, err
+	}
+	defer p.job.way.take()()
+	answer := new(troupe.Answer)
+	return answer, parallel.Catch(func() error { return answer.UnmarshalBinary(told.Told) })
+}
+
+// Dismiss implements crew.Stagehand. A troupe that misses it expires.
+func (p *play) Dismiss(instance string, seat uint64) {
+	p.seated.Delete(seat)
+	p.post(instance, link.Order{Dismiss: seat})
+}
+
+func (p *play) renewSeats(ctx context.Context) {
+	for parallel.Sleep(ctx, renewEvery) {
+		for seat, instance := range p.seated.Range {
+			p.post(instance.(string), link.Order{Renew: seat.(uint64)})
+		}
+	}
+}
+
+// post gives an order that has no answer, and may be lost.
+func (p *play) post(instance string, order link.Order) {
+	if instance == p.node.Instance {
+		_, _ = p.answerCall(context.Background(), &link.Call{Order: order})
+		return
+	}
+	go func() { _, _ = p.inputs.current().Call(context.Background(), instance, order) }()
+}
