@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 )
 
-// Workers listen on no port, so the calls between a conductor and its crew pass through their coordinators, unread.
+// Workers listen on no port, so the calls between a conductor and its crew pass through their coordinators.
 
 // gathering is how long after its start a coordinator expects workers that it has not yet heard of.
 const gathering = time.Second
@@ -20,6 +20,9 @@ func (c *Coordinator) answerWorker(ctx context.Context, call *link.Call) (*link.
 	switch {
 	case call.To != "":
 		return c.call(ctx, call.To, call.Order, false)
+	case call.Cue != nil:
+		c.spread(ctx, call.Order)
+		return &link.Answer{}, nil
 	case call.Fetch != nil:
 		return &link.Answer{Stored: shelf{Coordinator: c}.Fetch(ctx, call.Fetch)}, nil
 	case call.Task == nil:
@@ -36,6 +39,10 @@ func (c *Coordinator) answerWorker(ctx context.Context, call *link.Call) (*link.
 func (c *Coordinator) answerPeer(ctx context.Context, call *link.Call) (*link.Answer, error) {
 	if call.Fetch != nil {
 		return &link.Answer{Stored: c.stored(call.Fetch)}, nil
+	}
+	if call.Cue != nil && call.To == "" {
+		c.gather(ctx, call.Order)
+		return &link.Answer{}, nil
 	}
 	return c.call(ctx, call.To, call.Order, true)
 }

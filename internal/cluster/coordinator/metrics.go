@@ -11,6 +11,7 @@ type metrics struct {
 	rebuilt       prometheus.Counter
 	revised       *prometheus.CounterVec
 	journalWrites prometheus.Counter
+	summed        prometheus.Counter
 }
 
 func (c *Coordinator) measure(registry prometheus.Registerer) {
@@ -42,6 +43,8 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 			"Rounds that were not needed, since only a few rows had changed."), []string{"task"}),
 		journalWrites: factory.NewCounter(counter("journal_writes_total",
 			"Claims, seals, alarms and halts sent to the journal.")),
+		summed: factory.NewCounter(counter("answers_summed_total",
+			"Troupes' answers that were added up on their way to a conductor.")),
 		rounds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "rollcall_coordinator_round_seconds", Help: "Time from sharing out a round to its last result.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),

@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/crew"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
@@ -43,18 +44,23 @@ type theatre struct {
 	// diesAfter holds how far some workers get in their first cue.
 	diesAfter map[string]time.Duration
 	// heard holds the frontier of each live troupe's last cue.
-	heard    map[uint64]int64
-	cast     map[string]int
-	busy     map[string]time.Time
-	farCues  int
-	castings int
+	heard         map[uint64]int64
+	cast          map[string]int
+	busy          map[string]time.Time
+	farCues       int
+	castings      int
+	summed        int
+	seats         map[uint64]*seat
+	turns         map[uint64]*turn
+	gatherersLife func() time.Duration
 }
 
 func newTheatre(t *testing.T, workers int) *theatre {
 	th := &theatre{
 		t: t, crew: crew.New(handOf(0)), perCue: time.Millisecond, slowness: map[string]float64{},
 		mishap: map[string]func(link.Seat) error{}, heard: map[uint64]int64{}, cast: map[string]int{},
-		busy: map[string]time.Time{},
+		busy: map[string]time.Time{}, seats: map[uint64]*seat{}, turns: map[uint64]*turn{},
+		gatherersLife: func() time.Duration { return time.Hour },
 	}
 	th.hire(1, workers)
 	return th
@@ -80,19 +86,101 @@ func (th *theatre) Own(ctx context.Context, seat link.Seat, cue *troupe.Cue) (*t
 	return th.follow(ctx, "0", seat, cue)
 }
 
-func (th *theatre) Far(ctx context.Context, worker string, far *link.Cue) (*troupe.Answer, error) {
+// Far has a gatherer for the even workers, and one for the odd. One that is lost is followed by another.
+func (th *theatre) Far(ctx context.Context, far *link.Cue, _ bool) error {
+	var gatherers sync.WaitGroup
+	defer gatherers.Wait()
+	for parity := range byte(2) {
+		cue := *far
+		cue.Seats = slices.DeleteFunc(slices.Clone(far.Seats), func(s link.Seat) bool {
+			return s.Worker[len(s.Worker)-1]%2 != parity
+		})
+		gatherers.Go(func() {
+			for lost := true; lost && ctx.Err() == nil; {
+				var life time.Duration
+				th.change(func() { life = th.gatherersLife() })
+				living, die := context.WithTimeout(ctx, life)
+				summed := crew.Gather(living, &cue, th.ask)
+				th.change(func() { th.summed += summed })
+				lost = living.Err() != nil
+				die()
+			}
+		})
+	}
+	return nil
+}
+
+// ask has a troupe go on without its caller, and repeat its last answer, as a worker does.
+func (th *theatre) ask(ctx context.Context, worker string, far *link.Cue) ([]byte, error) {
 	var cue troupe.Cue
 	if err := link.Unpack(far.Packed, &cue); err != nil {
 		return nil, err
 	}
-	th.change(func() { th.farCues++ })
-	time.Sleep(roundTrip)
-	return th.follow(ctx, worker, far.Seat, &cue)
+	var turn *turn
+	th.change(func() {
+		th.farCues++
+		if turn = th.turns[far.ID]; turn == nil || turn.number < far.Number {
+			turn = th.newTurn(worker, far, &cue)
+		}
+	})
+	if turn.number > far.Number {
+		return nil, link.ErrGone
+	}
+	select {
+	case <-turn.done:
+		return turn.told, turn.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
-func (th *theatre) Dismiss(_ string, seat uint64) { th.change(func() { delete(th.heard, seat) }) }
+// A turn is a far troupe's at one cue.
+type turn struct {
+	number int
+	done   chan struct{}
+	told   []byte
+	err    error
+}
 
-// follow answers with the troupe's range, and the cue's frontier.
+func (th *theatre) newTurn(worker string, far *link.Cue, cue *troupe.Cue) *turn {
+	next, own := &turn{number: far.Number, done: make(chan struct{})}, th.seats[far.ID]
+	th.turns[far.ID] = next
+	if cue.Afresh {
+		own.Seat = far.Seat
+	}
+	place := own.Seat
+	go func() {
+		defer close(next.done)
+		parallel.Sleep(own.life, roundTrip)
+		answer, err := th.follow(own.life, worker, place, cue)
+		if next.err = err; err == nil {
+			next.told, next.err = answer.MarshalBinary()
+		}
+	}()
+	return next
+}
+
+type seat struct {
+	link.Seat
+	life context.Context
+	end  func()
+}
+
+func (th *theatre) Seat(_ string, id uint64) {
+	life, end := context.WithCancel(th.t.Context())
+	th.change(func() { th.seats[id] = &seat{life: life, end: end} })
+}
+
+func (th *theatre) Decode(told []byte) (*troupe.Answer, error) { return crew.Decode(told) }
+
+func (th *theatre) Dismiss(_ string, id uint64) {
+	th.change(func() {
+		th.seats[id].end()
+		delete(th.heard, id)
+	})
+}
+
+// follow answers with a point for each of the troupe's positions, whose amount tells the cue.
 func (th *theatre) follow(
 	ctx context.Context, worker string, seat link.Seat, cue *troupe.Cue,
 ) (_ *troupe.Answer, err error) {
@@ -117,16 +205,20 @@ func (th *theatre) follow(
 		}
 	})
 	if life, dies := th.diesAfter[worker]; dies {
-		time.Sleep(life)
+		parallel.Sleep(ctx, life)
 		return nil, link.ErrGone
 	}
 	if err == nil && !parallel.Sleep(ctx, work) {
 		th.change(func() { delete(th.busy, worker) })
 		err = ctx.Err()
 	}
-	found := troupe.Findings{First: cue.Frontier, Logged: seat.Shards.From, Watched: seat.Shards.To}
+	var points []troupe.Point
+	for position := seat.Shards.From; position < seat.Shards.To; position++ {
+		points = append(points, troupe.Point{Amount: load.Rate(1000 + cue.Frontier), At: int32(position), Figure: 1})
+	}
+	found := troupe.Findings{First: cue.Frontier, Logged: seat.Shards.Len()}
 	found.Work = int(time.Duration(seat.Shards.Len())*th.perCue/crew.PerPlay) * troupe.WorkOfPlay
-	return &troupe.Answer{Findings: found}, err
+	return &troupe.Answer{Findings: found, Bounds: [][]troupe.Point{points}}, err
 }
 
 // perform puts on a play as package play would, calls before ahead of each exchange, and checks all the answers.
@@ -157,16 +249,18 @@ func (th *theatre) perform(before func(frontier int64)) (time.Duration, error) {
 }
 
 func (th *theatre) checkOnce(answers []*troupe.Answer, frontier int64) {
-	slices.SortFunc(answers, func(a, b *troupe.Answer) int { return a.Logged - b.Logged })
-	next := 0
-	for _, a := range answers {
-		if a.Logged != next || a.First != frontier {
-			th.t.Fatalf("at %d, position %d is answered by %d of %d", frontier, next, a.Logged, a.First)
-		}
-		next = a.Watched
+	var amounts [positions]load.Rate
+	sum := troupe.Sum(answers)
+	for _, point := range slices.Concat(sum.Bounds...) {
+		amounts[point.At] += point.Amount
 	}
-	if next != positions {
-		th.t.Fatalf("at %d, the answers end at position %d", frontier, next)
+	for position, amount := range amounts {
+		if amount != load.Rate(1000+frontier) {
+			th.t.Fatalf("at %d, position %d is answered by %d", frontier, position, amount)
+		}
+	}
+	if sum.Logged != positions || sum.First != frontier {
+		th.t.Fatalf("at %d, the findings are of %d positions at %d", frontier, sum.Logged, sum.First)
 	}
 }
 
@@ -211,6 +305,36 @@ func TestEachPositionAnswersEachCueOnceWhateverHappens(t *testing.T) {
 			})
 			if err != nil && !errors.Is(err, crew.ErrResigned) {
 				t.Errorf("seed %d: %v", seed, err)
+			}
+		})
+	}
+}
+
+// Gatherers die after they have sent some parcels, and their successors add up other seats together.
+func TestSumsCountEachPositionOnceWhateverHappens(t *testing.T) {
+	for seed := range *stories / 8 {
+		random := rand.New(rand.NewPCG(uint64(seed), 1))
+		workers := 14 + random.IntN(30)
+		inTheatre(t, workers, func(t *testing.T, th *theatre) {
+			th.gatherersLife = func() time.Duration { return time.Duration(1+random.IntN(300)) * time.Millisecond }
+			th.mustPerform(func(int64) {
+				clear(th.slowness)
+				for range random.IntN(workers) {
+					th.slowness[fmt.Sprint(1+random.IntN(workers))] = 1 + 30*random.Float64()*random.Float64()
+				}
+				if victim := fmt.Sprint(1 + random.IntN(workers)); random.IntN(8) == 0 {
+					th.mishap[victim] = gone
+					time.AfterFunc(time.Duration(random.IntN(100))*time.Millisecond, func() {
+						th.change(func() {
+							th.mishap[fmt.Sprint(1+random.IntN(workers))] = gone
+							workers += 2
+							th.hire(workers-2, workers)
+						})
+					})
+				}
+			})
+			if th.summed == 0 {
+				t.Errorf("seed %d: nothing was added up", seed)
 			}
 		})
 	}

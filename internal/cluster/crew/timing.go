@@ -72,7 +72,7 @@ type heat struct {
 
 type runner struct {
 	load    float64
-	awaited int
+	awaited []*seat
 	took    time.Duration
 }
 
@@ -80,25 +80,29 @@ func newHeat(seats []*seat, afresh bool) heat {
 	h := heat{began: time.Now(), runners: map[*hand]*runner{}}
 	for _, s := range seats {
 		h.mending = h.mending || afresh && s.cast
-		if s.answer != nil {
+		if s.part != nil {
 			continue
 		}
 		r, load := cmp.Or(h.runners[s.hand], new(runner)), float64(s.Shards.Len())/s.hand.power()
 		if afresh && s.cast {
 			load *= afreshPart
 		}
-		r.load, r.awaited = r.load+load, r.awaited+1
+		r.load, r.awaited = r.load+load, append(r.awaited, s)
 		h.runners[s.hand] = r
 		h.mostLoad, h.casting = max(h.mostLoad, r.load), h.casting || !s.cast
 	}
 	return h
 }
 
-func (h *heat) note(who *hand) {
-	r := h.runners[who]
-	r.awaited--
-	if r.awaited == 0 {
-		r.took, h.slowest = time.Since(h.began), who.Name
+// note takes an answer that was held on its way for some time.
+func (h *heat) note(s *seat, held time.Duration) {
+	r := h.runners[s.hand]
+	if r == nil || !slices.Contains(r.awaited, s) { // Its first answer was void.
+		return
+	}
+	r.awaited = slices.DeleteFunc(r.awaited, func(other *seat) bool { return other == s })
+	if len(r.awaited) == 0 {
+		r.took, h.slowest = max(time.Since(h.began)-held, 0), s.hand.Name
 		h.paces, h.times = append(h.paces, r.took.Seconds()/r.load), append(h.times, r.took)
 	}
 }
@@ -108,6 +112,7 @@ func (h *heat) timeOf(share float64) time.Duration {
 	if len(h.times) == 0 {
 		return 0
 	}
+	slices.Sort(h.times)
 	return h.times[int(math.Ceil(share*float64(len(h.times))))-1]
 }
 
@@ -155,7 +160,7 @@ func (c *Company) hurry(x *exchange) {
 	due, held := c.due(x), c.held()
 	for h, r := range x.runners {
 		load, takers := float64(held[h])/h.power(), float64(min(max(len(x.runners)-1, 1), mostTakers))
-		if r.awaited > 0 && h.lag+spent-due > c.cost(load/takers, load) && c.bench(h) {
+		if len(r.awaited) > 0 && h.lag+spent-due > c.cost(load/takers, load) && c.bench(h) {
 			c.log.Info("moving troupes off a slow worker", "worker", h.Name, "usual", x.usual(), "waited", spent)
 			c.unseat(x, h)
 		}

@@ -22,17 +22,48 @@ type Call struct {
 	Order
 	Ticket dispatch.Ticket
 	// To is the Instance of the worker that is to carry it out, and coordinators pass it on.
-	// A call to nobody is for the coordinator itself: a Fetch, or a Task for the whole cluster.
+	// A call to nobody is for the coordinator itself: a Fetch, a Cue for Seats, or a Task for the whole cluster.
 	To string
 }
 
 // A Return answers a Call.
 type Return struct {
-	Ticket  dispatch.Ticket
-	Answer  Answer
+	Ticket dispatch.Ticket
+	Answer Answer
+	Mishap
+	// Parcel, unless nil, is for the Hear of the call's Cue, and the call goes on.
+	Parcel *Parcel
+}
+
+// A Mishap is the error of a call in the form that travels, or zero.
+type Mishap struct {
 	Failure *fault.Error
 	// Gone and Conflict say that the failure is ErrGone or dispatch.ErrConflict.
 	Gone, Conflict bool
+}
+
+// MishapOf returns that of an error, which may be nil.
+func MishapOf(err error) Mishap {
+	return Mishap{Failure(err), errors.Is(err, ErrGone), errors.Is(err, dispatch.ErrConflict)}
+}
+
+// Err returns the error.
+func (m Mishap) Err() error {
+	switch {
+	case m.Gone:
+		return ErrGone
+	case m.Conflict:
+		return errors.Join(m.Failure, dispatch.ErrConflict)
+	case m.Failure != nil:
+		return m.Failure
+	}
+	return nil
+}
+
+// A caller waits for a Return.
+type caller struct {
+	cue      *Cue
+	returned chan *Return
 }
 
 // calls holds those that are open on a link, in both directions.
@@ -40,7 +71,7 @@ type calls struct {
 	mu      sync.Mutex
 	answer  func(context.Context, *Call) (*Answer, error)
 	serial  dispatch.Ticket
-	made    map[dispatch.Ticket]chan *Return
+	made    map[dispatch.Ticket]*caller
 	taken   map[dispatch.Ticket]context.CancelFunc
 	cueSent []byte
 	// cueHeard is for Receive alone.
@@ -64,7 +95,7 @@ func (l *Link) Call(ctx context.Context, to string, order Order) (*Answer, error
 	}()
 	select {
 	case r := <-returned:
-		return &r.Answer, r.err()
+		return &r.Answer, r.Err()
 	case <-l.closed.Done():
 		return nil, ErrBroken
 	case <-ctx.Done():
@@ -78,30 +109,18 @@ func (l *Link) open(call *Call, returned chan *Return) dispatch.Ticket {
 	c := &l.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.serial++
+	call.Ticket, c.made[c.serial] = c.serial, &caller{call.Cue, returned}
 	if call.Cue != nil && len(call.Cue.Packed) > 0 {
 		packed := call.Cue.Packed
+		call.Cue = new(*call.Cue)
 		if len(c.cueSent) == len(packed) && &c.cueSent[0] == &packed[0] {
-			call.Cue = new(*call.Cue)
 			call.Cue.Packed = nil
 		}
 		c.cueSent = packed
 	}
-	c.serial++
-	call.Ticket, c.made[c.serial] = c.serial, returned
 	l.Send(Message{Call: call})
 	return c.serial
-}
-
-func (r *Return) err() error {
-	switch {
-	case r.Gone:
-		return ErrGone
-	case r.Conflict:
-		return errors.Join(r.Failure, dispatch.ErrConflict)
-	case r.Failure != nil:
-		return r.Failure
-	}
-	return nil
 }
 
 // takeCall reports whether a message belongs to a call, and then deals with it.
@@ -114,29 +133,37 @@ func (l *Link) takeCall(m *Message) bool {
 	defer c.mu.Unlock()
 	switch {
 	case m.Call != nil:
-		if cue := m.Call.Cue; cue != nil && len(cue.Packed) == 0 {
-			cue.Packed = c.cueHeard
-		} else if cue != nil {
-			c.cueHeard = cue.Packed
+		if m.Call.Cue != nil {
+			l.complete(m.Call.Cue, m.Call.Ticket)
 		}
 		var ctx context.Context
 		ctx, c.taken[m.Call.Ticket] = context.WithCancel(l.closed)
 		go l.carryOut(ctx, m.Call)
 	case m.Return != nil && c.made[m.Return.Ticket] != nil:
-		c.made[m.Return.Ticket] <- m.Return
-		delete(c.made, m.Return.Ticket)
+		if to := c.made[m.Return.Ticket]; m.Return.Parcel != nil {
+			to.cue.Hear(m.Return.Parcel)
+		} else {
+			to.returned <- m.Return
+			delete(c.made, m.Return.Ticket)
+		}
 	case c.taken[m.HangUp] != nil:
 		c.taken[m.HangUp]()
 	}
 	return true
 }
 
+// complete gives a cue that has arrived what did not travel.
+func (l *Link) complete(cue *Cue, ticket dispatch.Ticket) {
+	if len(cue.Packed) == 0 {
+		cue.Packed = l.calls.cueHeard
+	}
+	l.calls.cueHeard = cue.Packed
+	cue.Hear = func(p *Parcel) { l.Send(Message{Return: &Return{Ticket: ticket, Parcel: p}}) }
+}
+
 func (l *Link) carryOut(ctx context.Context, call *Call) {
 	answer, err := l.calls.answer(ctx, call)
-	r := &Return{
-		Ticket: call.Ticket, Failure: Failure(err),
-		Gone: errors.Is(err, ErrGone), Conflict: errors.Is(err, dispatch.ErrConflict),
-	}
+	r := &Return{Ticket: call.Ticket, Mishap: MishapOf(err)}
 	if err == nil {
 		r.Answer = *answer
 	}

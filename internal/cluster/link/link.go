@@ -35,7 +35,7 @@ type Link struct {
 
 func newLink(in, out *queue, heard *atomic.Bool) *Link {
 	l := &Link{in: in, out: out, heard: heard}
-	l.calls.made, l.calls.taken = map[dispatch.Ticket]chan *Return{}, map[dispatch.Ticket]context.CancelFunc{}
+	l.calls.made, l.calls.taken = map[dispatch.Ticket]*caller{}, map[dispatch.Ticket]context.CancelFunc{}
 	return l
 }
 

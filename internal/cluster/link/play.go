@@ -52,18 +52,42 @@ type Report struct {
 	Crew, Barred, Slow []string
 }
 
-// A Cue is one of a conductor's for one troupe. To repeat it is harmless, and gives the same answer.
+// A Cue is one of a conductor's. To repeat it is harmless, and gives the same answers.
 type Cue struct {
-	Seat
 	// Number counts the play's cues.
 	Number int
 	Packed []byte
+	// Seat is set on its way to a worker, and Seats on its way to the coordinators that gather their answers.
+	Seat
+	Seats []Seat
+	// Near says that the conductor is in the gatherer's process, where a sum would save it nothing.
+	Near bool
+	// Hear takes the parcels of Seats while the call lasts, and must not block. A link carries them back to it.
+	Hear func(*Parcel)
+}
+
+// For returns the cue for one of its Seats.
+func (c *Cue) For(seat Seat) *Cue { return &Cue{Number: c.Number, Packed: c.Packed, Seat: seat} }
+
+// A Parcel is the sum of some seats' answers to a Cue, or else their Mishap.
+type Parcel struct {
+	Slips []Slip
+	// Told is an encoded troupe.Answer.
+	Told []byte
+	Mishap
+}
+
+// A Slip names a seat by its ID, and says for how long the gatherer held its answer.
+type Slip struct {
+	Seat uint64
+	Held time.Duration
 }
 
 // A Seat is the place of one troupe in a play.
 type Seat struct {
-	// ID is drawn by the conductor.
+	// ID is drawn by the conductor. Worker is an Instance. Only a cue that begins afresh needs the rest.
 	ID      uint64
+	Worker  string
 	Shards  dispatch.Range
 	Casting engine.Casting
 	// Began is as in the Brief.

@@ -38,9 +38,11 @@ func (w *Worker) answerCall(ctx context.Context, call *link.Call) (*link.Answer,
 		return &link.Answer{Report: report}, err
 	case call.Cue != nil:
 		return w.answerCue(ctx, call.Order)
+	case call.Dismiss != 0:
+		w.seats.bar(call.Dismiss)
+		w.dismiss(call.Dismiss)
 	}
 	w.seats.renew(call.Renew)
-	w.dismiss(call.Dismiss)
 	return &link.Answer{}, nil
 }
 

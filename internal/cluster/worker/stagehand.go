@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/crew"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
@@ -11,7 +12,6 @@ import (
 // Own implements crew.Stagehand.
 func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*troupe.Answer, error) {
 	order := *p.order.Load()
-	p.seated.Store(place.ID, p.node.Instance)
 	s, err := p.seatFor(order, place, cue.Afresh)
 	if err != nil {
 		return nil, err
@@ -24,20 +24,25 @@ func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*trou
 }
 
 // Far implements crew.Stagehand.
-func (p *play) Far(ctx context.Context, instance string, cue *link.Cue) (*troupe.Answer, error) {
+func (p *play) Far(ctx context.Context, cue *link.Cue, afresh bool) error {
 	order := *p.order.Load()
-	order.Cue, order.Blobs = cue, nil
-	if ctx.Err() == nil {
-		p.seated.Store(cue.ID, instance)
+	order.Blobs = nil
+	if !afresh {
+		order = link.Order{Priority: order.Priority} // The seats know the rest.
 	}
-	told, err := p.call(ctx, instance, order)
-	if err != nil {
-		return nil, err
-	}
-	defer p.job.way.take()()
-	answer := new(troupe.Answer)
-	return answer, parallel.Catch(func() error { return answer.UnmarshalBinary(told.Told) })
+	order.Cue = cue
+	_, err := p.call(ctx, "", order)
+	return err
 }
+
+// Decode implements crew.Stagehand.
+func (p *play) Decode(told []byte) (*troupe.Answer, error) {
+	defer p.job.way.take()()
+	return crew.Decode(told)
+}
+
+// Seat implements crew.Stagehand.
+func (p *play) Seat(instance string, seat uint64) { p.seated.Store(seat, instance) }
 
 // Dismiss implements crew.Stagehand. A troupe that misses it expires.
 func (p *play) Dismiss(instance string, seat uint64) {

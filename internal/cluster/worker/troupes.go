@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,9 @@ const renewEvery, seatExpiry = time.Second, 4 * time.Second
 type seats struct {
 	mu   sync.Mutex
 	byID map[uint64]*seat
+	// barred holds the IDs of the last that a conductor dismissed, since that can overtake their first cue.
+	barred [64]uint64
+	bars   int
 }
 
 type seat struct {
@@ -48,7 +52,7 @@ func (w *Worker) seatFor(order link.Order, place link.Seat, afresh bool) (*seat,
 	if s := w.seats.byID[place.ID]; s != nil {
 		return s, nil
 	}
-	if !afresh {
+	if !afresh || slices.Contains(w.seats.barred[:min(w.seats.bars, len(w.seats.barred))], place.ID) {
 		return nil, link.ErrGone
 	}
 	w.engage(&order)
@@ -78,6 +82,13 @@ func (w *Worker) dismiss(id uint64) {
 		s.unload()
 		w.computations.close(s.computation)
 	}
+}
+
+func (ss *seats) bar(id uint64) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.barred[ss.bars%len(ss.barred)] = id
+	ss.bars++
 }
 
 func (ss *seats) renew(id uint64) {
@@ -138,8 +149,8 @@ func (w *Worker) follow(s *seat, order link.Order, cue *troupe.Cue) (answer *tro
 	s.expiry.Reset(seatExpiry)
 	s.linger.Stop()
 	defer s.linger.Reset(linger)
-	job := memoryJob(order, s.Began)
-	job.Unload = s.unload
+	job := memoryJob(s.Order, s.Began)
+	job.Priority, job.Unload = int(order.Priority), s.unload
 	err = w.memory.Do(s.life, job, 1, func(ctx context.Context, _ int) error {
 		w.computations.resume(s.computation, order.Priority)
 		err := parallel.Catch(func() (err error) {

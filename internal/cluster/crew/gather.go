@@ -1,0 +1,105 @@
+package crew
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// Troupes tell of the same seconds, so the sum of their answers is far shorter than they are. A gatherer makes it while
+// the exchange waits for the last troupes anyway, and passes those on as they come. It keeps nothing between cues.
+
+const (
+	// FewestSummed is the least number of seats for which that is worth it.
+	FewestSummed = 6
+	// A sum leaves out the last of so many awaited answers.
+	oneLateIn = 5
+	// longestHold is well under what a move costs, so that nobody is shed for a neighbour's delay.
+	longestHold = 100 * time.Millisecond
+)
+
+// An Ask gives a cue to one worker, and returns its troupe's encoded answer.
+type Ask func(ctx context.Context, worker string, cue *link.Cue) ([]byte, error)
+
+// An arrival is one seat's. Its answer is decoded if it may go into a sum.
+type arrival struct {
+	seat   uint64
+	at     time.Time
+	told   []byte
+	answer *troupe.Answer
+	err    error
+}
+
+// Gather gives a cue to all of its Seats, and has it Hear of each of them once, unless ctx ends first.
+// It returns how many answers went into sums.
+func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
+	arrivals := make(chan arrival, len(cue.Seats))
+	var adding atomic.Bool
+	adding.Store(!cue.Near && len(cue.Seats) >= FewestSummed)
+	for _, seat := range cue.Seats {
+		go func() {
+			told, err := ask(ctx, seat.Worker, cue.For(seat))
+			a := arrival{seat: seat.ID, at: time.Now(), told: told, err: err}
+			if err == nil && adding.Load() {
+				a.answer, a.err = Decode(told)
+			}
+			if ctx.Err() == nil { // Otherwise its error is not the worker's.
+				arrivals <- a
+			}
+		}()
+	}
+	var held []arrival
+	var overdue <-chan time.Time
+	for awaited := len(cue.Seats); awaited > 0; {
+		due := false
+		select {
+		case a := <-arrivals:
+			awaited--
+			if a.err != nil || !adding.Load() {
+				cue.Hear(a.parcel())
+			} else if held = append(held, a); len(held) == 1 {
+				overdue = time.After(longestHold)
+			}
+		case <-overdue:
+			due = true
+		case <-ctx.Done():
+			return summed
+		}
+		if len(held) > 0 && (due || len(arrivals) == 0 && len(held) >= (oneLateIn-1)*awaited) {
+			adding.Store(awaited >= FewestSummed)
+			cue.Hear(addUp(held))
+			held, overdue, summed = nil, nil, summed+len(held)
+		}
+	}
+	return summed
+}
+
+// Decode reads a troupe's answer, or a sum of some.
+func Decode(told []byte) (*troupe.Answer, error) {
+	answer := new(troupe.Answer)
+	return answer, parallel.Catch(func() error { return answer.UnmarshalBinary(told) })
+}
+
+func (a *arrival) parcel() *link.Parcel {
+	return &link.Parcel{Slips: []link.Slip{{Seat: a.seat}}, Told: a.told, Mishap: link.MishapOf(a.err)}
+}
+
+func addUp(held []arrival) *link.Parcel {
+	answers, sum := make([]*troupe.Answer, len(held)), new(link.Parcel)
+	for i, a := range held {
+		answers[i] = a.answer
+		defer a.answer.Release()
+	}
+	sum.Mishap = link.MishapOf(parallel.Catch(func() (err error) {
+		sum.Told, err = troupe.Sum(answers).MarshalBinary()
+		return err
+	}))
+	for _, a := range held {
+		sum.Slips = append(sum.Slips, link.Slip{Seat: a.seat, Held: time.Since(a.at)})
+	}
+	return sum
+}
