@@ -98,7 +98,8 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 	points, bytes := 0, 0
 	for _, s := range c.seats {
 		if p := s.part; p.seats[0] == s {
-			answers, points, bytes = append(answers, p.answer), points+p.answer.Points(), bytes+p.bytes
+			answers = append(answers, p.answer)
+			points, bytes = points+p.answer.Points(), bytes+p.bytes
 		}
 	}
 	c.learn(x, answers)

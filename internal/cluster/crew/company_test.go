@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -119,7 +120,8 @@ func (th *theatre) ask(ctx context.Context, worker string, far *link.Cue) ([]byt
 	var turn *turn
 	th.change(func() {
 		th.farCues++
-		if turn = th.turns[far.ID]; turn == nil || turn.number < far.Number {
+		turn = th.turns[far.ID]
+		if turn == nil || turn.number < far.Number {
 			turn = th.newTurn(worker, far, &cue)
 		}
 	})
@@ -153,7 +155,8 @@ func (th *theatre) newTurn(worker string, far *link.Cue, cue *troupe.Cue) *turn 
 		defer close(next.done)
 		parallel.Sleep(own.life, roundTrip)
 		answer, err := th.follow(own.life, worker, place, cue)
-		if next.err = err; err == nil {
+		next.err = err
+		if err == nil {
 			next.told, next.err = answer.MarshalBinary()
 		}
 	}()
@@ -277,6 +280,7 @@ func calm(int64) {}
 func gone(link.Seat) error { return link.ErrGone }
 
 func inTheatre(t *testing.T, workers int, test func(*testing.T, *theatre)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // More would spend their time waking each other.
 	synctest.Test(t, func(t *testing.T) { test(t, newTheatre(t, workers)) })
 }
 

@@ -50,7 +50,8 @@ func (c *Company) fill() error {
 	for i, count := range deal(hands, held, positions) {
 		for count > 0 {
 			s := &seat{Seat: c.model, hand: hands[i]}
-			s.ID, s.Worker, s.Shards = rand.Uint64(), s.hand.Instance, vacant[0]
+			s.ID, s.Worker = rand.Uint64(), s.hand.Instance
+			s.Shards = vacant[0]
 			s.Shards.To = min(s.Shards.To, s.Shards.From+count)
 			s.Casting.Cramped = s.Casting.Cramped || s.hand.failures > 0
 			c.seats = append(c.seats, s)

@@ -151,7 +151,8 @@ func (c *Company) take(x *exchange, p *part) {
 		reopen(awaited)
 	default:
 		for i, s := range p.seats {
-			s.part, s.cast, s.asked = p, true, c.cues
+			s.part, s.asked = p, c.cues
+			s.cast = true
 			x.note(s, p.slips[i].Held)
 		}
 	}

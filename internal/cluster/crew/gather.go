@@ -61,7 +61,10 @@ func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 			awaited--
 			if a.err != nil || !adding.Load() {
 				cue.Hear(a.parcel())
-			} else if held = append(held, a); len(held) == 1 {
+				break
+			}
+			held = append(held, a)
+			if len(held) == 1 {
 				overdue = time.After(longestHold)
 			}
 		case <-overdue:
@@ -72,7 +75,8 @@ func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 		if len(held) > 0 && (due || len(arrivals) == 0 && len(held) >= (oneLateIn-1)*awaited) {
 			adding.Store(awaited >= FewestSummed)
 			cue.Hear(addUp(held))
-			held, overdue, summed = nil, nil, summed+len(held)
+			summed += len(held)
+			held, overdue = nil, nil
 		}
 	}
 	return summed

@@ -68,14 +68,11 @@ type caller struct {
 
 // calls holds those that are open on a link, in both directions.
 type calls struct {
-	mu      sync.Mutex
-	answer  func(context.Context, *Call) (*Answer, error)
-	serial  dispatch.Ticket
-	made    map[dispatch.Ticket]*caller
-	taken   map[dispatch.Ticket]context.CancelFunc
-	cueSent []byte
-	// cueHeard is for Receive alone.
-	cueHeard []byte
+	mu     sync.Mutex
+	answer func(context.Context, *Call) (*Answer, error)
+	serial dispatch.Ticket
+	made   map[dispatch.Ticket]*caller
+	taken  map[dispatch.Ticket]context.CancelFunc
 }
 
 // AnswerCalls says who carries out the calls that arrive. It must come before the first Receive, and without it
@@ -104,21 +101,12 @@ func (l *Link) Call(ctx context.Context, to string, order Order) (*Answer, error
 	}
 }
 
-// open leaves out a cue that is the last one sent, since a whole crew gets the same, and it can take megabytes.
 func (l *Link) open(call *Call, returned chan *Return) dispatch.Ticket {
 	c := &l.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serial++
 	call.Ticket, c.made[c.serial] = c.serial, &caller{call.Cue, returned}
-	if call.Cue != nil && len(call.Cue.Packed) > 0 {
-		packed := call.Cue.Packed
-		call.Cue = new(*call.Cue)
-		if len(c.cueSent) == len(packed) && &c.cueSent[0] == &packed[0] {
-			call.Cue.Packed = nil
-		}
-		c.cueSent = packed
-	}
 	l.Send(Message{Call: call})
 	return c.serial
 }
@@ -133,9 +121,6 @@ func (l *Link) takeCall(m *Message) bool {
 	defer c.mu.Unlock()
 	switch {
 	case m.Call != nil:
-		if m.Call.Cue != nil {
-			l.complete(m.Call.Cue, m.Call.Ticket)
-		}
 		var ctx context.Context
 		ctx, c.taken[m.Call.Ticket] = context.WithCancel(l.closed)
 		go l.carryOut(ctx, m.Call)
@@ -152,16 +137,11 @@ func (l *Link) takeCall(m *Message) bool {
 	return true
 }
 
-// complete gives a cue that has arrived what did not travel.
-func (l *Link) complete(cue *Cue, ticket dispatch.Ticket) {
-	if len(cue.Packed) == 0 {
-		cue.Packed = l.calls.cueHeard
-	}
-	l.calls.cueHeard = cue.Packed
-	cue.Hear = func(p *Parcel) { l.Send(Message{Return: &Return{Ticket: ticket, Parcel: p}}) }
-}
-
 func (l *Link) carryOut(ctx context.Context, call *Call) {
+	if call.Cue != nil {
+		call.Cue = new(*call.Cue) // A Pipe has passed the caller's own.
+		call.Cue.Hear = func(p *Parcel) { l.Send(Message{Return: &Return{Ticket: call.Ticket, Parcel: p}}) }
+	}
 	answer, err := l.calls.answer(ctx, call)
 	r := &Return{Ticket: call.Ticket, Mishap: MishapOf(err)}
 	if err == nil {

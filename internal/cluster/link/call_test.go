@@ -1,7 +1,6 @@
 package link_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -24,20 +23,17 @@ func callable(t *testing.T, answer func(context.Context, *link.Call) (*link.Answ
 	return near, far
 }
 
-func TestACueForAWholeCrewTravelsOnce(t *testing.T) {
-	const size = 1 << 16
-	near, far := callable(t, func(_ context.Context, call *link.Call) (*link.Answer, error) {
-		return &link.Answer{Told: call.Cue.Packed[size-1:]}, nil
+func TestParcelsArriveBeforeTheirCallReturns(t *testing.T) {
+	near, _ := callable(t, func(_ context.Context, call *link.Call) (*link.Answer, error) {
+		call.Cue.Hear(&link.Parcel{Told: call.Cue.Packed})
+		call.Cue.Hear(&link.Parcel{Mishap: link.MishapOf(link.ErrGone)})
+		return &link.Answer{}, nil
 	})
-	cues := [][]byte{bytes.Repeat([]byte{0}, size), bytes.Repeat([]byte{1}, size)}
-	for _, which := range []byte{0, 0, 0, 1, 1, 0} {
-		answer, err := near.Call(t.Context(), "worker", link.Order{Cue: &link.Cue{Packed: cues[which]}})
-		if err != nil || answer.Told[0] != which {
-			t.Fatalf("cue %d is answered by %v, %v", which, answer, err)
-		}
-	}
-	if copies := far.Received() / size; copies != 3 {
-		t.Errorf("%d cues have travelled, want 3", copies)
+	var heard []*link.Parcel
+	cue := &link.Cue{Packed: []byte("cue"), Hear: func(p *link.Parcel) { heard = append(heard, p) }}
+	_, err := near.Call(t.Context(), "", link.Order{Cue: cue})
+	if err != nil || len(heard) != 2 || string(heard[0].Told) != "cue" || !errors.Is(heard[1].Err(), link.ErrGone) {
+		t.Errorf("heard %v, and then %v", heard, err)
 	}
 }
 

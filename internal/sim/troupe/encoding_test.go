@@ -63,6 +63,26 @@ func TestAnswersKeepTheirSumsOnTheWay(t *testing.T) {
 	}
 }
 
+func TestASumSaysWhatItsAnswersDo(t *testing.T) {
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		answers := make([]*Answer, 1+r.IntN(9))
+		cue := Cue{Window: 100}
+		found, ration := cue.NoFindings(), MostRation
+		for i := range answers {
+			answers[i] = travel(t, randomAnswer(r, r.IntN(1<<(seed%14)), 1<<r.IntN(20), 9))
+			answers[i].Ration = 1 + r.IntN(MostRation)
+			found.Add(&answers[i].Findings)
+			ration = min(ration, answers[i].Ration)
+		}
+		sum := travel(t, Sum(answers))
+		if sum.Findings != found || sum.Ration != ration || sum.Unknown != load.Rate(7*len(answers)) ||
+			!maps.Equal(sums(sum), sums(answers...)) {
+			t.Errorf("seed %d: the sums differ, or %+v is not %+v", seed, sum.Findings, found)
+		}
+	}
+}
+
 func TestATryTakesAboutAByte(t *testing.T) {
 	const tries = 100_000
 	a := randomAnswer(rand.New(rand.NewPCG(1, 0)), tries, 1<<20, 1)
