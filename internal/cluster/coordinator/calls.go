@@ -90,6 +90,9 @@ func (c *Coordinator) route(instance string, local bool) (next *member, heard co
 				c.routes[worker.Instance] = m
 			}
 		}
+		for m, podium := range c.livePodiums {
+			c.routes[podium.Instance] = m
+		}
 	}
 	next = c.routes[instance]
 	if next == nil || next.peer && local {

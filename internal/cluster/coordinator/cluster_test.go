@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"runtime"
@@ -43,6 +44,9 @@ type cluster struct {
 	deadline *time.Timer
 	// guard, unless nil, is that of the coordinators that are started from now on.
 	guard *memory.Guard
+	// threads and log are theirs too.
+	threads int
+	log     func(node string) *slog.Logger
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -124,7 +128,12 @@ func (c *cluster) node(name string) *node {
 
 func (c *cluster) startCoordinator(name string) {
 	n := &node{metrics: prometheus.NewRegistry()}
+	var log *slog.Logger
+	if c.log != nil {
+		log = c.log(name)
+	}
 	n.Coordinator = must(coordinator.New(coordinator.Config{
+		Threads: c.threads, Log: log,
 		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics, Memory: c.guard,
 		Peers: slices.DeleteFunc(slices.Clone(c.names), func(peer string) bool { return peer == name }),
 		Dial:  c.dialer((*coordinator.Coordinator).ServePeer),

@@ -9,7 +9,8 @@
 // results, merged if they are many. So a leader hears from its own workers and a few peers, however
 // large the cluster is, and the journal hears from no worker at all.
 //
-// It conducts no play, but hires workers for each (plays.go, staffing.go), and passes their calls on (calls.go).
+// It hires workers for each play (plays.go, staffing.go), and passes their calls on (calls.go). Where it is the
+// stronger machine it conducts, for any leader (podium.go), but it simulates no resolver.
 //
 // A coordinator's folder holds only copies. Losing it costs recomputation.
 package coordinator
@@ -44,6 +45,8 @@ type Config struct {
 	Dial    link.Dialer
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// Threads is how many it has for conducting. Without any, it leaves that to the workers.
+	Threads int
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
 	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is waiting.
@@ -60,6 +63,7 @@ type Coordinator struct {
 	outcomes *outcomes
 	// shelved holds the items of all shelves, whoever has led their runs.
 	shelved *store.Store
+	podium  podium
 	metrics metrics
 	tasks   sync.WaitGroup // what Run has started
 	turns   sync.Map       // from a turn to a channel that closes when it is over
@@ -120,6 +124,7 @@ func New(config Config) (*Coordinator, error) {
 		leading:  map[string]*ledRun{},
 	}
 	c.machine.OnlyAwaited = config.Embedded
+	c.podium = c.newPodium()
 	c.measure(config.Metrics)
 	return c, nil
 }
@@ -135,6 +140,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	c.mu.Unlock()
 	c.changeMachine(func() {})
 	c.tasks.Go(func() { c.watch(ctx) })
+	c.tasks.Go(func() { c.servePodium(ctx) })
 	ticker := time.NewTicker(dispatch.TickEvery)
 	defer ticker.Stop()
 	var pace pacer

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/crew"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -16,7 +17,7 @@ import (
 // mostFailedPlays is how often a play may fail, as against being lost, with everybody in its crew.
 const mostFailedPlays = 2
 
-// A ledPlay is one that this coordinator has asked a worker to conduct.
+// A ledPlay is one that this coordinator has asked a worker or a podium to conduct.
 type ledPlay struct {
 	led     *ledRun
 	order   link.Order
@@ -30,6 +31,10 @@ type ledPlay struct {
 	crew      []string
 	// barred holds those whom the conductor will not have, and deposed those who have failed as conductors.
 	barred, deposed []string
+	// onPodium is set while one conducts. Once one has had to give up, it is for workersOnly.
+	onPodium, workersOnly bool
+	// small is as in a link.Report.
+	small bool
 	// failures widens its crews. From the first on, it goes on beside none of its rehearsal's other plays.
 	failures int
 }
@@ -68,7 +73,12 @@ func (c *Coordinator) play(
 			return nil, ctx.Err()
 		case errors.Is(err, dispatch.ErrConflict):
 			return nil, err
-		case errors.Is(err, link.ErrGone):
+		case p.onPodium && !errors.Is(err, link.ErrGone): // That says nothing of what the workers can do.
+			c.log.Info("leaving a play to the workers", "run", order.Claim.Run, "play", from.String(), "reason", err)
+			c.changePlays(func() { p.workersOnly = true })
+			c.depose(p, false)
+			continue
+		case errors.Is(err, link.ErrGone), errors.Is(err, crew.ErrResigned):
 			c.log.Info("lost a conductor", "run", order.Claim.Run, "play", from.String())
 			c.depose(p, false)
 			parallel.Sleep(ctx, link.Redial)
@@ -133,7 +143,7 @@ func (c *Coordinator) attend(
 			audience.Progress(report.Progress)
 		}
 		if report.Resigned {
-			return nil, link.ErrGone
+			return nil, crew.ErrResigned
 		}
 		brief = c.hire(p)
 		brief.Heard = report.Serial
@@ -149,6 +159,7 @@ func (c *Coordinator) takeReport(p *ledPlay, report *link.Report) {
 			}
 		}
 		p.crew, p.barred = report.Crew, report.Barred
+		p.small = p.small || report.Small && p.onPodium
 	})
 }
 
@@ -157,7 +168,7 @@ func (c *Coordinator) depose(p *ledPlay, failed bool) (hadAll bool) {
 	c.changePlays(func() {
 		hadAll = p.failures > 0 && c.threadsWanted(p) >= c.pool.Threads(false)
 		p.deposed = append(p.deposed, p.conductor)
-		p.conductor = ""
+		p.conductor, p.onPodium = "", false
 		p.crew, p.barred = nil, nil
 		if failed {
 			p.failures++

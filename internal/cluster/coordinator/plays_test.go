@@ -69,13 +69,19 @@ func (w *tripwire) passes(m link.Message) bool {
 	return !w.freezes || !w.tripped()
 }
 
+// digestsAlone returns those of the seed 1, without a cluster.
+func digestsAlone(t *testing.T, inputs populationtest.Case) (all []string) {
+	p, pop := inputs.Load(t)
+	phases, _, err := must(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))(t).Run(t.Context(), engine.Options{Threads: 2})
+	for _, phase := range must(phases, err)(t) {
+		all = append(all, phase.Digest)
+	}
+	return all
+}
+
 func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
-	phases, _, err := must(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))(t).Run(t.Context(), engine.Options{Threads: 2})
-	var want []string
-	for _, phase := range must(phases, err)(t) {
-		want = append(want, phase.Digest)
-	}
+	want := digestsAlone(t, echoingStorm)
 	dies := func(c *cluster) { c.node("watched").stop() }
 	for name, story := range map[string]struct {
 		others            int

@@ -245,6 +245,7 @@ func roundLevel(order link.Order, took time.Duration) slog.Level {
 func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
 	c.changePool(func() { c.pool.Release(fmt.Sprint(inputs)) })
 	c.tell(link.Message{Release: &inputs}, true, everywhere)
+	c.podium.member.link.Send(link.Message{Release: &inputs})
 }
 
 // keep stores a fresh outcome here and on the peers, any of which may be asked to continue or explain the run.

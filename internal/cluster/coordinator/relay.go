@@ -95,6 +95,7 @@ func (c *Coordinator) status() *link.Status {
 		Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Headway: map[string]jobs.Headway{},
 	}
 	status.Held, status.Crews = c.pool.Held(), c.relayedCrews()
+	status.Podium = c.ownPodium()
 	// Without the journal it could not fetch its workers' inputs.
 	if c.machine.InTouch() {
 		status.Threads = c.pool.Threads(true)

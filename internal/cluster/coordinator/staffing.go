@@ -20,6 +20,9 @@ const (
 	mostThreads, mostPerThread = 64, 16
 	// conductorsThreads is about how many a conductor can keep busy.
 	conductorsThreads = 8
+	// A podium has podiumsPart of its coordinator's threads, and the links have the rest. The leader's counts for less,
+	// since it also adds up the rounds, and a play elsewhere outlives it.
+	podiumsPart, leadersPart = 0.75, 0.75
 	// bytesPerShard is what a play needs to be quick.
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
@@ -88,7 +91,7 @@ func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
 func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	brief := link.Brief{Key: p.key, Began: p.began}
+	brief := link.Brief{Key: p.key, Began: p.began, Small: p.small}
 	if p.conductor == "" && (c.adopt(p) || c.mustWait(p)) || p.conductor != "" && c.expectsWorkers() {
 		return brief
 	}
@@ -102,9 +105,15 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	}
 	if !begun && len(candidates) > 0 {
 		first := bestConductor(candidates, p.deposed)
-		candidates[0], candidates[first] = candidates[first], candidates[0]
-		p.conductor = candidates[0].Instance
-		sortCandidates(candidates[1:], candidates[0].Coordinator)
+		workers := min((wanted-1)/candidates[first].Threads+1, len(candidates))
+		if podium := strongerPodium(c.podiums(p), candidates[first], workers, p.shards); podium != nil {
+			p.conductor, p.onPodium = podium.Instance, true
+			sortCandidates(candidates, podium.Coordinator)
+		} else {
+			candidates[0], candidates[first] = candidates[first], candidates[0]
+			p.conductor = candidates[0].Instance
+			sortCandidates(candidates[1:], candidates[0].Coordinator)
+		}
 	}
 	for _, w := range candidates {
 		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
@@ -122,9 +131,16 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	return brief
 }
 
-// adopt reports whether a worker is conducting the play already, for an earlier leader. It may be between coordinators.
+// adopt reports whether somebody is conducting the play already, for an earlier leader. A worker may be between
+// coordinators.
 func (c *Coordinator) adopt(p *ledPlay) bool {
 	const lately = 3 * time.Second
+	for _, podium := range c.livePodiums {
+		if slices.Contains(podium.Conducts, p.key) && !slices.Contains(p.deposed, podium.Instance) {
+			p.conductor, p.onPodium = podium.Instance, true
+			return true
+		}
+	}
 	for _, last := range c.lastUp {
 		if slices.Contains(last.node.Conducts, p.key) && time.Since(last.at) < lately &&
 			!slices.Contains(p.deposed, last.node.Instance) {
@@ -192,6 +208,47 @@ func bestConductor(all []candidate, deposed []string) (best int) {
 		worth := w.worth() * float64(min(w.Threads, conductorsThreads))
 		if worth > most && !slices.Contains(deposed, w.Instance) {
 			best, most = i, worth
+		}
+	}
+	return best
+}
+
+// podiums lists those that could conduct a play. The lock is held.
+func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
+	if p.workersOnly || p.failures > 0 {
+		return nil
+	}
+	for m, node := range c.livePodiums {
+		podium := candidate{Node: *node, rank: 1, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
+		podium.plays = len(node.Conducts)
+		for _, other := range c.plays {
+			if other.conductor == node.Instance && !slices.Contains(node.Conducts, other.key) {
+				podium.plays++
+			}
+		}
+		if !m.peer {
+			podium.rank = leadersPart
+		}
+		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
+			all = append(all, podium)
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.lot, b.lot) })
+	return all
+}
+
+// strongerPodium returns the best that is quicker than some worker as the conductor of a crew, or nil. The worker has
+// a head start, which is greater in a small crew: its own troupe is cued without a network, and never waits.
+func strongerPodium(podiums []candidate, worker candidate, workers, shards int) (best *candidate) {
+	if workers < 2 || shards < fewestShardsShared {
+		return nil
+	}
+	most := worker.worth() * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
+	for i, podium := range podiums {
+		worth := podium.rank * min(podiumsPart*float64(podium.Threads)/float64(1+podium.plays), conductorsThreads)
+		hasRoom := podium.Memory/int64(1+podium.plays) >= min(worker.Memory, int64(shards)*bytesPerShard)
+		if worth > most && hasRoom {
+			best, most = &podiums[i], worth
 		}
 	}
 	return best

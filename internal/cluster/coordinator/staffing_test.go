@@ -23,3 +23,28 @@ func TestTheWorkerWithTheMostIdlePowerConducts(t *testing.T) {
 		deposed = append(deposed, want)
 	}
 }
+
+func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
+	const shards, ample = 1000, 64 << 30
+	machine := func(threads, plays int, memory int64) candidate {
+		return candidate{Node: link.Node{Threads: threads, Memory: memory}, rank: 1, plays: plays}
+	}
+	for name, c := range map[string]struct {
+		podium, worker candidate
+		workers        int
+		want           bool
+	}{
+		"many small workers":        {machine(8, 0, ample), machine(1, 0, 4<<30), 64, true},
+		"and three other plays":     {machine(8, 3, ample), machine(1, 0, 4<<30), 64, true},
+		"and a play for each core":  {machine(8, 8, ample), machine(1, 0, 4<<30), 64, false},
+		"as small as they are":      {machine(1, 0, ample), machine(1, 0, 4<<30), 64, false},
+		"with less memory":          {machine(8, 0, 1<<30), machine(1, 0, 4<<30), 64, false},
+		"a lone worker":             {machine(64, 0, ample), machine(1, 0, 4<<30), 1, false},
+		"large workers":             {machine(64, 0, ample), machine(8, 0, ample), 8, false},
+		"two workers half its size": {machine(8, 0, ample), machine(4, 0, ample), 2, false},
+	} {
+		if got := strongerPodium([]candidate{c.podium}, c.worker, c.workers, shards) != nil; got != c.want {
+			t.Errorf("%s: the podium conducts: %t", name, got)
+		}
+	}
+}

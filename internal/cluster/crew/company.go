@@ -24,8 +24,9 @@ import (
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
-// ErrResigned ends a play whose conductor is so slow that another should begin where it last stood.
-var ErrResigned = errors.New("the conductor is too slow")
+// ErrResigned ends a play that another should take on from where it last stood. Its conductor is too slow, or is a
+// podium and would need a troupe of its own.
+var ErrResigned = errors.New("the conductor has resigned")
 
 // A Stagehand reaches the troupes.
 type Stagehand interface {
@@ -67,6 +68,9 @@ type seat struct {
 
 // NewCompany returns one in which all the positions of a seat are vacant.
 func (c *Crew) NewCompany(all link.Seat, resolvers int, stagehand Stagehand, log *slog.Logger) *Company {
+	if c.small && fitsOne(resolvers, all) {
+		c.change(func() { c.home = true })
+	}
 	return &Company{
 		Crew: c, stagehand: stagehand, log: log, model: all, vacant: []dispatch.Range{all.Shards},
 		timing: timing{resolvers: resolvers},

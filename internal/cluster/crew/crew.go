@@ -27,8 +27,8 @@ type Crew struct {
 	reserves []link.Hand
 	// changes counts those to who is usable.
 	changes int
-	// home is set once the play is quicker on the conductor alone.
-	home bool
+	// home is set once the play is quicker on the conductor alone, and small if an earlier conductor found that.
+	home, small bool
 }
 
 type hand struct {
@@ -47,6 +47,9 @@ func (h *hand) power() float64 { return float64(h.Threads) * h.Speed }
 // New returns a crew of the conductor alone.
 func New(conductor link.Hand) *Crew {
 	own := &hand{Hand: conductor}
+	if own.Podium { // It is as unfit for troupes as one whose own have failed.
+		own = &hand{Hand: conductor, away: true, failures: mostFailures, failure: ErrResigned}
+	}
 	return &Crew{own: own, hands: []*hand{own}}
 }
 
@@ -59,6 +62,9 @@ func (c *Crew) Hire(hired, reserves []link.Hand) {
 		c.add(next)
 	}
 }
+
+// ExpectSmall has the conductor play alone if it has the room. It comes before the first company.
+func (c *Crew) ExpectSmall() { c.small = true }
 
 // add returns nil if the worker is barred, or there already. It then keeps its speed, lest noise move its troupes.
 func (c *Crew) add(next link.Hand) *hand {
@@ -93,6 +99,7 @@ func (h *hand) barred() bool { return h.failures >= mostFailures || time.Now().B
 func (c *Crew) Describe(r *link.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	r.Small = c.home
 	for _, h := range c.hands {
 		if !h.away {
 			r.Crew = append(r.Crew, h.Instance)
@@ -120,7 +127,7 @@ func (c *Crew) usable() ([]*hand, error) {
 	switch fit := c.own.failures < mostFailures; {
 	case fit && (len(hands) == 0 || c.home && c.own.failures == 0):
 		return []*hand{c.own}, nil
-	case len(hands) == 0:
+	case len(hands) == 0 || c.home && c.own.Podium:
 		return nil, c.own.failure
 	case len(hands) > mostBesideOwn:
 		return slices.DeleteFunc(hands, func(h *hand) bool { return h == c.own }), nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
@@ -214,10 +215,19 @@ func (c *Company) isBetterAtHome(answers []*troupe.Answer, took time.Duration) b
 	for _, a := range answers {
 		useful += (a.Work - a.Again*min(2*a.InVain, a.Flips)/max(a.Flips, 1)) / troupe.WorkOfPlay
 	}
-	threads := time.Duration(c.own.Threads)
+	host := c.own
+	if host.Podium { // A worker would take over.
+		host = c.seats[0].hand
+	}
+	threads := time.Duration(host.Threads)
 	c.waited = max(c.waited+min(took, 2*c.quickest)-2*time.Duration(useful)*PerPlay/threads, 0)
-	return c.waited > time.Second/2+2*time.Duration(c.resolvers)*perCasting/threads && c.own.failures == 0 &&
-		int64(c.resolvers)*bytesPerActor < c.model.Casting.Room()
+	return c.waited > time.Second/2+2*time.Duration(c.resolvers)*perCasting/threads && host.failures == 0 &&
+		fitsOne(c.resolvers, c.model)
+}
+
+// fitsOne reports whether this process has room for one troupe of everybody.
+func fitsOne(resolvers int, all link.Seat) bool {
+	return int64(resolvers)*bytesPerActor < all.Casting.Room()
 }
 
 // resigns reports whether a conductor that was too slow for a troupe has since taken longer over its own part than a

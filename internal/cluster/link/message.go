@@ -64,6 +64,7 @@ type Status struct {
 	// The rest is a peer's.
 	Standing lead.Standing
 	Workers  []Node
+	Podium   *Node                   // nil while it cannot conduct
 	Headway  map[string]jobs.Headway // by run
 	Crews    map[string]Crew         // by job
 }
@@ -90,6 +91,8 @@ type Node struct {
 	// Conducts holds the keys of the plays that a worker conducts, and Plays counts those in which it has a troupe.
 	Conducts []string `json:"-"`
 	Plays    int      `json:"-"`
+	// Podium is set for the part of a coordinator that conducts. Its Threads are the coordinator's, and take no troupe.
+	Podium bool `json:"-"`
 }
 
 // Mismatch says why a node cannot work with this release's, or returns "".

@@ -21,6 +21,8 @@ type Brief struct {
 	Hired, Reserves []Hand
 	// Heard is the Serial of the last report that told a play.
 	Heard int
+	// Small is as in the Report of an earlier conductor.
+	Small bool
 	// Stop says that the play is no longer needed.
 	Stop bool
 }
@@ -36,6 +38,8 @@ type Hand struct {
 	Threads        int
 	// Speed is that of one of its threads, where 1 is usual.
 	Speed float64
+	// Podium is as in a Node.
+	Podium bool
 }
 
 // A Report answers a Brief, once there is news or a moment has passed.
@@ -45,8 +49,9 @@ type Report struct {
 	// that the worker has had, of any play.
 	Told   []byte
 	Serial int
-	// Done says that it is the result, and Resigned that the conductor is too slow to go on.
-	Done, Resigned bool
+	// Done says that it is the result, Resigned that another conductor should go on, and Small that the exchanges are
+	// not worth a network.
+	Done, Resigned, Small bool
 	// Crew holds the instances of those who work on the play. Barred holds those who may not, for now, of whom some are
 	// Slow.
 	Crew, Barred, Slow []string

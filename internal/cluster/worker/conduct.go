@@ -77,7 +77,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	w.plays.mu.Lock()
 	defer w.plays.mu.Unlock()
 	p := w.plays.byKey[brief.Key]
-	if p == nil && from == nil {
+	if p == nil && (from == nil || w.node.Podium && len(brief.Hired) == 0) {
 		return nil, link.ErrGone
 	}
 	if p != nil {
@@ -93,6 +93,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	w.log.Log(context.Background(), order.LogLevel(), "conducting a play",
 		"run", order.Claim.Run, "play", from.String())
 	own := link.Hand{Name: w.node.Name, Instance: w.node.Instance, Threads: w.node.Threads, Speed: 1}
+	own.Podium = w.node.Podium
 	if i := slices.IndexFunc(brief.Hired, func(h link.Hand) bool { return h.Instance == own.Instance }); i >= 0 {
 		own = brief.Hired[i]
 	}
@@ -103,11 +104,21 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	p.order.Store(&order)
 	p.told.Store(new(telling))
 	p.crew.Hire(brief.Hired, brief.Reserves)
+	if brief.Small {
+		p.crew.ExpectSmall()
+	}
 	w.plays.byKey[brief.Key] = p
 	go func() {
 		defer close(p.over)
 		w.inputs.current().Send(link.Message{Status: w.status()}) // A heartbeat could be too late for the next leader.
-		p.failure = parallel.Catch(func() error { return p.conduct(life, from) })
+		conduct := func(ctx context.Context) error {
+			return parallel.Catch(func() error { return p.conduct(ctx, from) })
+		}
+		if w.node.Podium {
+			p.failure = p.asGuest(life, conduct)
+		} else {
+			p.failure = conduct(life)
+		}
 		if panicked, ok := errors.AsType[*parallel.Panic](p.failure); ok {
 			w.log.Error("a play panicked", "error", p.failure, "stack", string(panicked.Stack))
 		} else if p.failure != nil && life.Err() != nil {
@@ -249,7 +260,7 @@ func (p *play) cast(life context.Context, job *engine.Job, casting engine.Castin
 			p.joined.Do(func() { p.job.way.join(life) })
 			defer func() { p.leaveWay = p.job.way.take() }()
 		}
-		if !company.IsFar() { // The guard judges this process by its own troupe.
+		if !company.IsFar() || p.node.Podium { // The guard judges the process by its own troupe, or by its guest.
 			return company.Cast(ctx, cue)
 		}
 		job, tried := memoryJob(*p.order.Load(), p.began), false

@@ -90,20 +90,15 @@ func New(config Config) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := newInputs()
-	w := &Worker{
-		node: link.Node{
-			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
-			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
-			Memory:  memory.Budget(), Crowded: config.Turns != nil,
-			Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
-		},
-		turns: config.Turns, resting: config.Resting,
-		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
-		stranding: make(chan struct{}, 1),
-	}
-	w.seats.byID, w.plays.byKey = map[uint64]*seat{}, map[string]*play{}
-	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
+	w := newWorker(link.Node{
+		Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
+		Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+		Memory:  memory.Budget(), Crowded: config.Turns != nil,
+		Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
+	}, log, promauto.With(config.Metrics))
+	w.turns, w.resting = config.Turns, config.Resting
+	w.blocks, w.jobs = blocks, jobs.NewCache(w.inputs)
+	w.memory, w.computations.forget = config.Memory, w.jobs.Forget
 	if config.Portions != nil {
 		portion := config.Memory.Budget()
 		w.portions.pool, w.portions.resize = config.Portions, func(portions int) {
@@ -113,8 +108,15 @@ func New(config Config) (*Worker, error) {
 			config.Memory.Resize(portion * int64(portions))
 		}
 	}
-	w.measure(promauto.With(config.Metrics))
 	return w, nil
+}
+
+func newWorker(node link.Node, log *slog.Logger, metrics promauto.Factory) *Worker {
+	w := &Worker{node: node, log: log, inputs: newInputs(), stranding: make(chan struct{}, 1)}
+	w.seats.byID, w.plays.byKey = map[uint64]*seat{}, map[string]*play{}
+	w.computations.jobs = map[journal.Inputs]*job{}
+	w.measure(metrics)
+	return w
 }
 
 func (w *Worker) measure(metrics promauto.Factory) {

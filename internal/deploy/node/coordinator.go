@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 
 	"halvard.example/rollcall/internal/api"
@@ -46,9 +47,9 @@ func newCoordinator(f *frame) (part, error) {
 	journal.Follow(f.Directory().Voters)
 	c, err := coordinator.New(coordinator.Config{
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
-		Journal: journal,
-		Peers:   peers(),
-		Dial:    dialCoordinator(&f.revoked, jury, peerPath),
+		Journal: journal, Threads: runtime.GOMAXPROCS(0),
+		Peers: peers(),
+		Dial:  dialCoordinator(&f.revoked, jury, peerPath),
 	})
 	if err != nil {
 		return nil, err
