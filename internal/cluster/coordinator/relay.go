@@ -46,18 +46,22 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	}
 }
 
-// relay shares a leader's range among this coordinator's workers. It merges their results
-// if they are many, so that the leader's work does not grow with the cluster.
+// relay shares a leader's range among this coordinator's workers. It merges their tallies if they are many, so that
+// the leader's work does not grow with the cluster. Other results get no smaller so, and go on as they come.
 func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began, sum := time.Now(), link.NewSum(ctx)
 	var parts []*link.Answer
-	merged := 0
+	merged, passes := 0, assign.Task != nil && !assign.Task.HasTallies()
 	answer, err := c.share(ctx, work{
 		order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report,
 		drop: func() { cancel(errSuperseded) },
 		part: func(part *link.Answer) {
+			if passes {
+				attempt.SendAhead(part.Results)
+				return
+			}
 			parts = append(parts, part)
 			for ; len(parts) > mostRelayed && merged < len(parts); merged++ {
 				sum.Add(parts[merged])
@@ -66,6 +70,9 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 	})
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
+	}
+	if err == nil && passes {
+		return &link.Answer{Paces: answer.Paces}, nil
 	}
 	if err == nil && assign.Collect != nil {
 		answer = answer.Join(&link.Answer{Blocks: c.outcomes.disk.Read(*assign.Collect)})

@@ -69,7 +69,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(),
-			PerThread: round.order.PerThread, Whole: w.order.Whole != nil,
+			PerThread: round.order.PerThread, Whole: w.order.Whole != nil, Urgent: c.isUrgent(&w.order),
 		})
 		c.rounds[id], c.idle = round, 0
 	})
@@ -87,6 +87,16 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		})
 		return nil, ctx.Err()
 	}
+}
+
+// isUrgent does not hold where workers take turns on one machine, and so have no time to spare. The lock is held.
+func (c *Coordinator) isUrgent(order *link.Order) bool {
+	for _, m := range c.members {
+		if m.status.Crowded {
+			return false
+		}
+	}
+	return order.Priority == dispatch.Foreground && order.Task != nil
 }
 
 // dropSuperseded keeps a frozen leader's rounds from competing with its successor's. The lock is held.

@@ -16,9 +16,12 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // TickEvery is the time that one call of Tick stands for. Time is counted in
@@ -93,12 +96,12 @@ type double[R any] struct {
 // Err says why the round has failed, if it has. It compares the results of the ranges that were answered
 // twice, which can take long. That is left to the caller, so that it never holds up the Pool's heartbeats.
 func (d Done[R]) Err() error {
-	for _, twice := range d.doubles {
-		if twice.first.Conflicts(twice.second) {
+	return cmp.Or(parallel.Try(len(d.doubles), func(i int) error {
+		if twice := d.doubles[i]; twice.first.Conflicts(twice.second) {
 			return fmt.Errorf("shards %d to %d: %w", twice.shards.From, twice.shards.To-1, ErrConflict)
 		}
-	}
-	return d.failure
+		return nil
+	}), d.failure)
 }
 
 // Actions is what the caller must do, in the order of the fields.

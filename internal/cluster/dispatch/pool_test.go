@@ -172,9 +172,12 @@ var thousand = Range{0, 1000}
 func (w *world) start() RoundID { return w.pool.Start(Round{Task: "task", Shards: thousand}) }
 
 // storm runs random rounds under random faults, heals the cluster and requires them all to end.
-func storm(t *testing.T, seed uint64) []Assign {
+func storm(t *testing.T, seed uint64, urgent bool) []Assign {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(t, random.IntN(6), 2, 1)
+	for urgent && len(w.workers) < 20 {
+		w.join(2, 1, false).shares = seed%2 == 0
+	}
 	var ids []RoundID
 	var ranges []Range
 	for range 300 {
@@ -185,7 +188,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 			ranges = append(ranges, shards)
 			ids = append(ids, w.pool.Start(Round{
 				Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0,
-				Job: string(rune('a' + len(ids)%5)),
+				Job: string(rune('a' + len(ids)%5)), Urgent: urgent,
 			}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)
@@ -216,8 +219,11 @@ func storm(t *testing.T, seed uint64) []Assign {
 func TestEachShardCountsOnceUnderRandomFaults(t *testing.T) {
 	testsize.Long(t)
 	for seed := range uint64(1000) {
-		if assigned := storm(t, seed); seed < 50 && !slices.Equal(assigned, storm(t, seed)) {
+		if assigned := storm(t, seed, false); seed < 50 && !slices.Equal(assigned, storm(t, seed, false)) {
 			t.Fatalf("seed %d does not replay", seed)
+		}
+		if seed < 200 {
+			storm(t, seed, true)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Round struct {
 	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.
 	Local bool
+	// Urgent spends idle workers' time to shorten it: see scatter and repeatRest.
+	Urgent bool
 	// Whole gives all the Shards to one member: see whole.go.
 	Whole bool
 	// PerThread, unless zero, is how many shards one thread is worth to a job in the background: see crew.go.
@@ -55,7 +57,9 @@ type round[R any] struct {
 	progress int // tick of the latest result or race
 	pace     int // ticks that the latest result took
 	// half is one more than the ticks that half of its shards took, or zero.
-	half     int
+	half int
+	// direct counts the shards that the pool's own workers have answered for.
+	direct   int
 	answered bool
 	races    int
 	doubles  []double[R]
@@ -169,6 +173,9 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 		r.answered = true
 		r.progress = p.now
 		r.pace = p.now - r.started
+		if !pc.holder.relay {
+			r.direct += pc.shards.Len()
+		}
 	}
 	p.settle(pc, result)
 	if r.half == 0 && 2*r.root.settledShards() >= r.Shards.Len() {
@@ -177,6 +184,7 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 	if r.finished() {
 		p.end(r, nil)
 	} else {
+		p.repeatRest(r)
 		p.help(r)
 	}
 }

@@ -20,6 +20,7 @@ const (
 // Attempt is an assignment under way. It is safe for concurrent use.
 type Attempt struct {
 	cancel   context.CancelFunc
+	send     func(results [][]byte)
 	progress atomic.Pointer[Progress]
 	// The shards begun at the first heartbeat that found any, and at the last.
 	first, reported int

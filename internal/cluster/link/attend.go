@@ -125,6 +125,7 @@ func (s *session) start(ctx context.Context, assign *Assign) {
 	ctx, cancel := context.WithCancel(ctx)
 	at := NewAttempt(assign.Shards)
 	at.cancel = cancel
+	at.send = func(results [][]byte) { s.link.Send(Message{Ahead: &Ahead{assign.Ticket, results}}) }
 	s.mu.Lock()
 	s.attempts[assign.Ticket] = at
 	s.mu.Unlock()
@@ -136,6 +137,7 @@ func (s *session) start(ctx context.Context, assign *Assign) {
 		case err == nil:
 			reply.Answer = *answer
 		case ctx.Err() != nil:
+			at.send(nil)
 			return
 		default:
 			reply.Failure, reply.Conflict = Failure(err), errors.Is(err, dispatch.ErrConflict)

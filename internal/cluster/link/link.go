@@ -31,10 +31,12 @@ type Link struct {
 	closed   context.Context
 	close    context.CancelCauseFunc
 	calls    calls
+	// ahead holds the results that have come before their Reply.
+	ahead map[dispatch.Ticket][][]byte
 }
 
 func newLink(in, out *queue, heard *atomic.Bool) *Link {
-	l := &Link{in: in, out: out, heard: heard}
+	l := &Link{in: in, out: out, heard: heard, ahead: map[dispatch.Ticket][][]byte{}}
 	l.calls.made, l.calls.taken = map[dispatch.Ticket]*caller{}, map[dispatch.Ticket]context.CancelFunc{}
 	return l
 }
@@ -68,10 +70,10 @@ func (l *Link) Send(m Message) {
 	}
 }
 
-// Receive waits for the next message that belongs to no call, or for the link to end.
+// Receive waits for the next message that belongs to no call and is not sent Ahead, or for the link to end.
 func (l *Link) Receive() (Message, error) {
 	for {
-		if m, err := l.in.pop(l.closed); err != nil || !l.takeCall(&m) {
+		if m, err := l.in.pop(l.closed); err != nil || !l.takeCall(&m) && !l.takeAhead(&m) {
 			return m, err
 		}
 	}

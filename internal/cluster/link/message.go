@@ -22,6 +22,7 @@ type Message struct {
 	// To a coordinator, from a worker or from a peer that relays for it.
 	Status    *Status
 	Reply     *Reply
+	Ahead     *Ahead
 	GivenBack *GivenBack
 	Want      string                  // the hash of a plan, manifest or chunk
 	Begun     map[dispatch.Ticket]int // shards of each assignment under way

@@ -59,6 +59,9 @@ func (j *Job) provisionalTask(shares []Shares, lottery load.Lottery) *Task {
 // Shards returns the positions for which the task must be computed.
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
+// HasTallies reports whether its results are mostly those, and so get smaller when they are merged.
+func (t *Task) HasTallies() bool { return t.errand == nil && t.kind != forLoad }
+
 // String names the round, for logs.
 func (t *Task) String() string {
 	if t.errand != nil {

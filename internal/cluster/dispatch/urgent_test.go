@@ -1,0 +1,46 @@
+package dispatch
+
+import "testing"
+
+func TestAnUrgentRoundDoesNotWaitForATickToRepeatItsLastShards(t *testing.T) {
+	w := newWorld(t, 100, 1, 0)
+	shards := Range{0, 200}
+	id := w.pool.Start(Round{Shards: shards, Urgent: true})
+	w.deliver()
+	const stalling = 10
+	for next := stalling; next < len(w.assigned); next++ {
+		a := w.assigned[next]
+		w.pool.Finish(a.Member, a.Ticket, tallyOf(a.Shards))
+		w.deliver()
+	}
+	if ticks := w.await(id, shards); ticks > 0 {
+		t.Errorf("took %d ticks", ticks)
+	}
+	computed := 0
+	for _, a := range w.assigned {
+		computed += a.Shards.Len()
+	}
+	if computed > shards.Len()*5/4 {
+		t.Errorf("%d shards were given out for %d", computed, shards.Len())
+	}
+}
+
+func TestASmallUrgentRoundGoesToEveryCoordinator(t *testing.T) {
+	w := newWorld(t, 0, 0, 0)
+	relays := []*fakeWorker{w.join(100, 1, true), w.join(100, 1, true), w.join(100, 1, true)}
+	for range 25 {
+		w.join(4, 1, false)
+	}
+	shards := Range{0, 32}
+	id := w.pool.Start(Round{Shards: shards, Urgent: true})
+	w.deliver()
+	for _, relay := range relays {
+		if len(relay.tasks) != 1 || relay.tasks[0].Shards.Len() != 8 {
+			t.Errorf("a relay has %v, want a quarter", relay.tasks)
+		}
+	}
+	if len(w.assigned) != len(relays)+2 {
+		t.Errorf("got %v, want two of the workers beside the relays", w.assigned)
+	}
+	w.await(id, shards)
+}
