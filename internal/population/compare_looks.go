@@ -42,7 +42,7 @@ func (r *cellReader) reread(j int, earlier *cellReader, i int) rereading {
 func (s *Shard) isDerived() bool { return s.table != nil && s.table.stated != nil }
 
 func (r *cellReader) stated(i int) facts.Stated {
-	if r.isDerived() {
+	if r.isDerived() && r.table.stated[i] != nil {
 		return *r.table.stated[i]
 	}
 	return facts.StatedIn(&r.cells)

@@ -132,7 +132,7 @@ func (l laterRosters) upholds(id string, span keyset.Span, room *Resolver) (bool
 			return false, err
 		}
 		at := l[k].observedAt(i, room)
-		retracted := l[k].isDerived() && l[k].table.stated[i].Retracted != ""
+		retracted := l[k].isDerived() && l[k].table.stated[i] != nil && l[k].table.stated[i].Retracted != ""
 		listed := at >= span.To && (retracted || l[k].drawing(i, 0).recipe[value.SeenBefore] != 0)
 		upheld := at >= span.From
 		if listed {

@@ -100,6 +100,18 @@ func (p *part) nextID() string {
 	return id
 }
 
+// withoutFacts counts the registered rows that come before the next id with facts.
+func (p *part) withoutFacts() int {
+	id, rest := p.walk.Next(), p.rows.IDs[p.next:p.end]
+	if id == "" {
+		return len(rest)
+	} else if len(rest) == 0 || rest[0] >= id {
+		return 0
+	}
+	count, _ := slices.BinarySearch(rest, id)
+	return count
+}
+
 // record passes every id up to one, and returns what is known of that. It is valid until the next call.
 func (p *part) record(id string) facts.Record {
 	p.known = p.walk.Take(id, p.known).Facts

@@ -22,15 +22,18 @@ func pack(rows []inventory.Row) (Chunk, []byte) {
 	c := Chunk{FirstID: strings.Clone(rows[0].ID), Rows: len(rows)}
 	data := store.Pack(stored, func(columns *store.Columns) {
 		c.Users, c.Assumed = totalUsers(&columns[value.Users]), countAssumed(columns)
-		c.Earliest = earliestIn(columns)
-		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal) ||
-			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal) ||
-			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksHelper) ||
-			slices.ContainsFunc(columns[value.Source].Values, facts.IsCopy) &&
-				len(columns[value.AnchorRefresh].Values) > 0
+		c.Earliest, c.Signals = earliestIn(columns), derivesAlone(columns)
 	})
 	c.Hash = sha256.Sum256(data)
 	return c, data
+}
+
+// derivesAlone reports whether any of some registered rows may need deriving even without facts.
+func derivesAlone(columns *store.Columns) bool {
+	return slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal) ||
+		slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal) ||
+		slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksHelper) ||
+		slices.ContainsFunc(columns[value.Source].Values, facts.IsCopy) && len(columns[value.AnchorRefresh].Values) > 0
 }
 
 // totalUsers adds up a column of users, or returns nil if any is drawn.

@@ -69,6 +69,8 @@ type packer struct {
 	// seen finds each column's picks by the hash of their value.
 	seen [value.FieldCount][seenSlots]uint16
 	ids  []string
+	// copied has each column's pick for those of a Builder's source.
+	copied [value.FieldCount][]uint16
 	// raw holds the bytes that have yet to be compressed into stored. Without a format in that, none are.
 	raw, stored []byte
 }

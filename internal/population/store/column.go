@@ -39,6 +39,8 @@ func (cs *Columns) Read(i int, row *value.Row) {
 type Builder struct {
 	packer *packer
 	rows   int
+	// source is the columns that were last copied from.
+	source *Columns
 }
 
 // NewBuilder returns one without rows.
@@ -60,6 +62,33 @@ func (b *Builder) Add(row *value.Row) {
 		}
 	}
 	b.rows++
+}
+
+// Copy appends some rows of other columns.
+func (b *Builder) Copy(from *Columns, first, end int) {
+	for f := range from {
+		source, c, own := &from[f], &b.packer.columns[f], &b.packer.copied[f]
+		if len(source.Values) == 0 {
+			continue
+		}
+		if b.source != from {
+			*own = append((*own)[:0], make([]uint16, 1+len(source.Values))...)
+		}
+		c.Picks = c.padded(b.rows + end - first)
+		c.copyPicks(c.Picks[b.rows:], source.Picks[first:end], source.Values, *own)
+	}
+	b.source, b.rows = from, b.rows+end-first
+}
+
+// copyPicks turns picks among other values into the column's. own has those that it has made so far.
+func (c *Column) copyPicks(into, picks []uint16, values []string, own []uint16) {
+	for i, pick := range picks {
+		if own[pick] == 0 && pick > 0 {
+			c.Values = append(c.Values, values[pick-1])
+			own[pick] = uint16(len(c.Values))
+		}
+		into[i] = own[pick]
+	}
 }
 
 func (c *Column) padded(rows int) []uint16 {
