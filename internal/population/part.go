@@ -48,6 +48,27 @@ func (r *Roster) openPart(chunks []Chunk, stack store.Stack, i int) (_ *part, er
 	return r.partWith(rows, chunks, stack, i)
 }
 
+// openIDs is openPart for one of an inventory's chunks, of which only has will be asked.
+func (r *Roster) openIDs(chunks []Chunk, i int) (_ *part, err error) {
+	c, rows := &chunks[i], new(store.Rows)
+	if c.storedRows() != 0 {
+		rows, err = store.OpenFirst(r.chunks, c.Hash, c.storedRows(), 0)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.partWith(rows, chunks, r.manifest.Facts, i)
+}
+
+// has reports whether a resolver exists. The ids must be asked for in order, each once.
+func (p *part) has(id string) bool {
+	if _, isRegistered := slices.BinarySearch(p.rows.IDs[p.next:p.end], id); isRegistered {
+		return true
+	}
+	p.known = p.walk.Take(id, p.known).Facts
+	return facts.Record{Facts: p.known}.Exists()
+}
+
 // partWith is openPart for registered rows that are open already.
 func (r *Roster) partWith(rows *store.Rows, chunks []Chunk, stack store.Stack, i int) (_ *part, err error) {
 	c, ids := &chunks[i], rangeOf(chunks, i)

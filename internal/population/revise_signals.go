@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/value"
@@ -121,19 +122,11 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 		return nil
 	}
 	m := &signalMatcher{reviser: v, known: finder{roster: v.from, listed: true}, records: recordReader{roster: v.from}}
-	newcomers, hasSignals := map[string]inventory.Row{}, false
-	for _, r := range v.news {
-		switch {
-		case r.HasDatedSignal():
-			hasSignals = true
-		case !v.retracts(&r) && !facts.IsSignal(value.RowOf(r.Cells)[value.Source]) && newcomers[r.ID].ID == "":
-			if _, found, err := m.known.find(r.ID); err != nil {
-				return err
-			} else if !found {
-				newcomers[r.ID] = r
-			}
-		}
+	newcomers, err := v.findNewcomers(ctx)
+	if err != nil {
+		return err
 	}
+	hasSignals := slices.ContainsFunc(v.news, func(r inventory.Row) bool { return r.HasDatedSignal() })
 	if !hasSignals && len(newcomers) == 0 {
 		return nil
 	}
@@ -168,6 +161,37 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
 	return m.records.err
+}
+
+// findNewcomers returns the first row of each id that the update adds, other than by a signal.
+func (v *reviser) findNewcomers(ctx context.Context) (map[string]inventory.Row, error) {
+	chunks, found := v.from.manifest.Inventory, map[string]inventory.Row{}
+	if len(chunks) == 0 {
+		chunks = []Chunk{{Stored: new(int)}}
+	}
+	var mutex sync.Mutex
+	return found, parallel.Each(ctx, len(chunks), func(i int) (err error) {
+		var known *part
+		var last string
+		for _, r := range rowsWithin(v.news, rangeOf(chunks, i)) {
+			if r.ID == last || v.retracts(&r) || facts.IsSignal(value.RowOf(r.Cells)[value.Source]) {
+				continue
+			}
+			last = r.ID
+			if known == nil {
+				known, err = v.from.openIDs(chunks, i)
+				if err != nil {
+					return err
+				}
+			}
+			if _, isGenerated := v.from.findGenerated(r.ID); !isGenerated && !known.has(r.ID) {
+				mutex.Lock()
+				found[r.ID] = r
+				mutex.Unlock()
+			}
+		}
+		return nil
+	})
 }
 
 func (m *signalMatcher) handOut(r *inventory.Row) error {
