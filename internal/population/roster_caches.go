@@ -20,6 +20,7 @@ func (r *Roster) MayBeCache(index int) bool {
 
 func (r *Roster) openCaches() ([]*table, error) {
 	tables := make([]*table, len(r.manifest.Caches))
+	r.expect(r.manifest.Caches, r.manifest.CacheFacts, 0, len(tables))
 	err := parallel.Try(len(tables), func(i int) (err error) {
 		tables[i], err = r.openCacheChunk(i)
 		return err

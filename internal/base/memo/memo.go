@@ -100,6 +100,13 @@ func (m *Memo[K, V]) Await(ctx context.Context, key K, load func() (V, error)) (
 	return value, nil
 }
 
+// Has reports whether a key's value is kept or being loaded.
+func (m *Memo[K, V]) Has(key K) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.entries[key] != nil
+}
+
 // Put keeps a value, unless its key has one.
 func (m *Memo[K, V]) Put(key K, value V) {
 	_, _ = m.Get(key, func() (V, error) { return value, nil })

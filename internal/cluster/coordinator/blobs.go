@@ -6,10 +6,8 @@ import (
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
-
-// maxBlobs has room for the chunks of 4 million rows.
-const maxBlobs = 4096
 
 // blobs reads each input from the journal once, however many workers want it.
 type blobs struct {
@@ -18,8 +16,11 @@ type blobs struct {
 }
 
 func newBlobs(j journal.Journal) *blobs {
-	return &blobs{j, memo.NewShared[string](maxBlobs, memo.Bytes[[]byte])}
+	return &blobs{j, jobs.NewRecent()}
 }
+
+// Has implements jobs.Remote.
+func (b *blobs) Has(hash string) bool { return b.recent.Has(hash) }
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {

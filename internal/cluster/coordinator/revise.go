@@ -24,9 +24,8 @@ import (
 const (
 	sealItem = iota
 	tallyItem
-	// These are only under the last phase's.
-	denialsItem
-	stakesItem
+	// This is only under the last phase's.
+	headsItem
 )
 
 func mayBeUpdated(job *engine.Job, run lead.Computation) bool {
@@ -134,9 +133,9 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 		r.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, encoded)
 		return err
 	}
-	if item, revise := r.countIn(task); revise != nil {
+	if task.CountsHeads() {
 		encoded, err := result.MarshalBinary()
-		r.outcomes.disk.Put(diskKey(lastKey(r.job)), item, encoded)
+		r.outcomes.disk.Put(diskKey(lastKey(r.job)), headsItem, encoded)
 		return err
 	}
 	tallies, err := result.Tallies(task)
@@ -151,23 +150,9 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 	return nil
 }
 
-// countIn returns the item that keeps a count of everybody, and how to revise that. It is nil for any other task.
-func (r *reviser) countIn(
-	task *engine.Task,
-) (item int, revise func(context.Context, *engine.Task, *engine.Result) (*engine.Result, error)) {
-	switch {
-	case task.CountsDenials():
-		return denialsItem, r.revision.Denials
-	case task.CountsStakes():
-		return stakesItem, r.revision.Stakes
-	}
-	return 0, nil
-}
-
 var errNotRevisable = errors.New("the task is not one of an earlier job")
 
 func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-	item, reviseCount := r.countIn(task)
 	switch {
 	case r.revision == nil:
 	case task.IsFirstCensus():
@@ -175,10 +160,10 @@ func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result
 		if earlier.UnmarshalBinary(r.outcomes.disk.Read(censusKey(lastKey(r.earlier)))[0]) == nil {
 			return r.revision.Census(ctx, earlier)
 		}
-	case reviseCount != nil:
+	case task.CountsHeads():
 		earlier := new(engine.Result)
-		if earlier.UnmarshalBinary(r.item(ctx, r.earlier.Phases()-1, item)) == nil {
-			return reviseCount(ctx, task, earlier)
+		if earlier.UnmarshalBinary(r.item(ctx, r.earlier.Phases()-1, headsItem)) == nil {
+			return r.revision.Heads(ctx, task, earlier)
 		}
 	case task.Repeats(sharesOf(r.seals)):
 		keep := func(key engine.Key, shard int, block []byte) { r.outcomes.disk.Put(key, shard, block) }

@@ -9,11 +9,10 @@ import (
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 const (
-	// maxBlobs has room for the chunks of 2 million rows.
-	maxBlobs = 2200
 	// fetchTimeout outlasts the move to another coordinator.
 	fetchTimeout = 30 * time.Second
 	// A link that brings leastFlow bytes in that time is slow but at work, and the fetch gets the time again.
@@ -32,7 +31,7 @@ type inputs struct {
 }
 
 func newInputs() *inputs {
-	return &inputs{recent: memo.NewShared[string](maxBlobs, memo.Bytes[[]byte]), wanted: map[chan *link.Blob]string{}}
+	return &inputs{recent: jobs.NewRecent(), wanted: map[chan *link.Blob]string{}}
 }
 
 // use switches to another link, and asks it for what the last one has not brought.
@@ -56,6 +55,9 @@ func (in *inputs) current() *link.Link {
 
 // add keeps a blob that came unasked.
 func (in *inputs) add(data []byte) { in.recent.Put(journal.Hash(data), data) }
+
+// Has implements jobs.Remote.
+func (in *inputs) Has(hash string) bool { return in.recent.Has(hash) }
 
 // Blob returns the data with this hash.
 func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {

@@ -20,6 +20,13 @@ func NewCache(blobs Blobs) *Cache {
 	return &Cache{blobs, memo.NewShared[journal.Inputs](size, weigh)}
 }
 
+// NewRecent returns the room in which a node keeps blobs by their hash. Only its memory bounds the chunks of an
+// inventory, since each pass goes through them all.
+func NewRecent() *memo.Memo[string, []byte] {
+	const mostBlobs = 1 << 16
+	return memo.NewShared[string](mostBlobs, memo.Bytes[[]byte])
+}
+
 // weigh estimates a job's memory. The inventory's other rows are loaded only while they are computed.
 func weigh(job *engine.Job) int {
 	const jobBytes, phaseBytes = 128 << 10, 16 << 10

@@ -102,11 +102,34 @@ func Manifest(ctx context.Context, blobs Blobs, hash string) (*population.Manife
 	return population.DecodeManifest(encoded)
 }
 
+// Remote is Blobs that are fetched from afar and then kept.
+type Remote interface {
+	Blobs
+	// Has reports whether one is kept or on its way.
+	Has(hash string) bool
+}
+
 // Chunks reads inventory chunks under ctx.
 func Chunks(ctx context.Context, blobs Blobs) population.ChunkSource {
-	return population.ChunkFunc(func(hash [32]byte) ([]byte, error) {
+	chunks := population.ChunkFunc(func(hash [32]byte) ([]byte, error) {
 		return blobs.Blob(ctx, hex.EncodeToString(hash[:]))
 	})
+	if remote, isRemote := blobs.(Remote); isRemote {
+		return remoteChunks{chunks, remote}
+	}
+	return chunks
+}
+
+type remoteChunks struct {
+	population.ChunkSource
+	blobs Remote
+}
+
+// Expect implements store.Remote.
+func (r remoteChunks) Expect(hash [32]byte) {
+	if !r.blobs.Has(hex.EncodeToString(hash[:])) {
+		go func() { _, _ = r.Chunk(hash) }() // Whoever needs it tries again.
+	}
 }
 
 func read(ctx context.Context, blobs Blobs, hash string) ([]byte, error) {

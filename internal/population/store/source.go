@@ -38,6 +38,13 @@ type Source interface {
 	Chunk(hash [sha256.Size]byte) ([]byte, error)
 }
 
+// A Remote is a Source that gains by being told what it will be asked for.
+type Remote interface {
+	Source
+	// Expect does not wait.
+	Expect(hash [sha256.Size]byte)
+}
+
 // Func makes a function a Source.
 type Func func(hash [sha256.Size]byte) ([]byte, error)
 

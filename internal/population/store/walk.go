@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -79,21 +80,31 @@ func (w *walker) moveTo(i int) {
 	}
 }
 
+// Within yields the sheets that may have entries in a range, from the oldest layer on.
+func (s Stack) Within(ids Range) iter.Seq[Sheet] {
+	return func(yield func(Sheet) bool) {
+		for _, layer := range s {
+			first := sort.Search(len(layer.Sheets), func(i int) bool { return layer.Sheets[i].FirstID > ids.From })
+			for _, sheet := range layer.Sheets[max(first-1, 0):] {
+				if ids.To != "" && sheet.FirstID >= ids.To {
+					break
+				} else if !yield(sheet) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Walk opens what a stack has within a range.
 func (r *Reader) Walk(s Stack, within Range) (walk Walk, _ error) {
-	for _, layer := range s {
-		first := sort.Search(len(layer.Sheets), func(i int) bool { return layer.Sheets[i].FirstID > within.From })
-		for _, sheet := range layer.Sheets[max(first-1, 0):] {
-			if within.To != "" && sheet.FirstID >= within.To {
-				break
-			}
-			open, err := r.open(sheet)
-			if err != nil {
-				return nil, err
-			}
-			if w := open.within(within); w.head != "" {
-				walk = append(walk, w)
-			}
+	for sheet := range s.Within(within) {
+		open, err := r.open(sheet)
+		if err != nil {
+			return nil, err
+		}
+		if w := open.within(within); w.head != "" {
+			walk = append(walk, w)
 		}
 	}
 	return walk, nil

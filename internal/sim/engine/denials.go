@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -23,48 +22,29 @@ const denialGap = 5 * input.Minute
 // denialUsers counts users by the paths of their names.
 type denialUsers map[resolver.DenialPath]int64
 
-// denialCount is the errand that does so.
-type denialCount struct{}
-
-func (*denialCount) String() string { return "denials" }
-
-func (*denialCount) do(_ context.Context, t *thread, position int) (any, error) {
-	users := denialUsers{}
-	return users, t.eachShard(position, func(shard *population.Shard) error { return users.add(t.job, shard, 1) })
-}
-
-// add counts a shard so many times: once, or minus once.
-func (d denialUsers) add(j *Job, shard *population.Shard, times int64) (err error) {
-	var drawn population.Resolver
-	var paths []resolver.DenialPath
-	for i := 0; err == nil && i < shard.Len(); i++ {
-		shard.Draw(i, &drawn)
-		paths, err = resolver.AppendDenialPaths(j.root.World, paths[:0], &drawn, j.roster.Cache)
-		for _, path := range paths {
-			d[path] += times * drawn.Users
-		}
-	}
-	return err
-}
-
-func (j *Job) denialTask() *Task {
-	const positions = 128
-	return j.overShards(&denialCount{}, positions)
-}
-
+// denialUsers counts them. If the plan has limits, the same pass finds the stakes.
 func (r *Rehearsal) denialUsers(ctx context.Context) (denialUsers, error) {
-	parts, err := ask[denialUsers](ctx, r, r.Job.denialTask())
-	return sumOf(parts), err
+	h := headcount{Denials: true, Stakes: r.Job.plan.Limits != nil}
+	parts, err := r.countHeads(ctx, h)
+	if err == nil && h.Stakes {
+		r.heads.Store(&parts)
+	}
+	return denialsIn(parts), err
 }
 
-func sumOf(parts []denialUsers) denialUsers {
+func denialsIn(parts []heads) denialUsers {
 	all := denialUsers{}
-	for _, part := range parts {
-		for path, users := range part {
-			all[path] += users
-		}
+	for i := range parts {
+		all.add(parts[i].Denials, 1)
 	}
 	return all
+}
+
+// add counts others so many times: once, or minus once.
+func (d denialUsers) add(other denialUsers, times int64) {
+	for path, users := range other {
+		d[path] += times * users
+	}
 }
 
 // overTCP returns those who need it at a site, for a denial of some size. They leave a home that has none.

@@ -55,30 +55,3 @@ func (r *Revision) count(ctx context.Context) error {
 	})
 	return r.uncounted
 }
-
-// CountsDenials reports whether the task is the one that counts users by the paths of their names.
-func (t *Task) CountsDenials() bool {
-	_, does := t.errand.(*denialCount)
-	return does
-}
-
-// Denials returns a result for the later job's task that CountsDenials, given the earlier job's.
-func (r *Revision) Denials(ctx context.Context, task *Task, earlier *Result) (*Result, error) {
-	parts, err := answersIn[denialUsers](earlier, r.earlier.denialTask())
-	if err != nil {
-		return nil, err
-	}
-	var mu sync.Mutex
-	err = r.delta.Each(ctx, r.mostRows, func(before, after *population.Shard) error {
-		change := denialUsers{}
-		err := cmp.Or(change.add(r.earlier, before, -1), change.add(r.later, after, 1))
-		mu.Lock()
-		defer mu.Unlock()
-		parts = append(parts, change)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return inFirstPosition(task, sumOf(parts))
-}

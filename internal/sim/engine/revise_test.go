@@ -138,9 +138,8 @@ func updated(t *testing.T, job *engine.Job, rows string) (*engine.Job, error) {
 // A sideline is what else a Revision revises.
 type sideline struct {
 	forecast *holdings.Forecast
-	denials  *engine.Result
+	heads    *engine.Result
 	users    map[resolver.DenialPath]int64
-	stakes   *engine.Result
 	largest  string
 	// recounted is set if the stakes could not be revised.
 	recounted bool
@@ -149,25 +148,18 @@ type sideline struct {
 // tallied revises an earlier one, unless the revision is nil.
 func tallied(t *testing.T, job *engine.Job, window keyset.Span, r *engine.Revision, earlier *sideline) *sideline {
 	s := new(sideline)
-	shares, task := job.NoDrops(), job.DenialTask()
+	shares, task := job.NoDrops(), job.HeadcountTask()
 	if r == nil {
 		s.forecast = must.Have(job.Holdings(t.Context(), shares, window, nil))
-		s.denials = must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{}))
 	} else {
 		s.forecast = must.Have(r.Holdings(t.Context(), earlier.forecast, shares, window))
-		s.denials = must.Have(r.Denials(t.Context(), task, earlier.denials))
+		s.heads, _ = r.Heads(t.Context(), task, earlier.heads)
 	}
-	s.largest = must.Have(job.StakesBy(t.Context(), func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-		if r != nil {
-			s.stakes, _ = r.Stakes(ctx, task, earlier.stakes)
-		}
-		s.recounted = s.stakes == nil
-		if s.recounted {
-			s.stakes = must.Have(job.Compute(ctx, task, task.Shards(), engine.Options{}))
-		}
-		return s.stakes, nil
-	}))
-	s.users = must.Have(job.DenialUsersIn(s.denials))
+	s.recounted = s.heads == nil
+	if s.recounted {
+		s.heads = must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{Threads: 2}))
+	}
+	s.users, s.largest = job.HeadsIn(t.Context(), s.heads)
 	maps.DeleteFunc(s.users, func(_ resolver.DenialPath, users int64) bool { return users == 0 })
 	return s
 }
@@ -265,7 +257,7 @@ func censusOf(t *testing.T, job *engine.Job, revision *engine.Revision, earlier 
 	rehearsal := engine.Rehearsal{Job: job, Shelf: shelf}
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (_ *engine.Result, err error) {
 		switch {
-		case task.String() == "denials":
+		case task.CountsHeads():
 			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
 		case !task.IsFirstCensus():
 			return nil, context.Canceled
