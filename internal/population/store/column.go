@@ -67,10 +67,11 @@ func (b *Builder) Add(row *value.Row) {
 // Copy appends some rows of other columns.
 func (b *Builder) Copy(from *Columns, first, end int) {
 	for f := range from {
-		source, c, own := &from[f], &b.packer.columns[f], &b.packer.copied[f]
+		source := &from[f]
 		if len(source.Values) == 0 {
 			continue
 		}
+		c, own := &b.packer.columns[f], &b.packer.copied[f]
 		if b.source != from {
 			*own = append((*own)[:0], make([]uint16, 1+len(source.Values))...)
 		}
