@@ -15,15 +15,18 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
+// A nodeFault lasts until it is undone.
+type nodeFault = func(rig.Node) (undo func())
+
+var nodeFaults = map[string]nodeFault{"killed": rig.Node.Stop, "frozen": rig.Node.Pause, "cut-off": rig.Node.Isolate}
+
 // TestConductors has two rehearsals play at once. It strikes the worker that conducts the first, and then the one that
 // takes its place. Each has troupes of either play. Both come back while the plays go on, with all that they held.
 func TestConductors(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "testdata/doubtful", *seedFlag)
 	b.cores = busyCores
-	for name, fault := range map[string]func(rig.Node) func(){
-		"killed": rig.Node.Stop, "frozen": rig.Node.Pause, "cut-off": rig.Node.Isolate,
-	} {
+	for name, fault := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := evidenceDir(t)
@@ -41,7 +44,7 @@ func TestConductors(t *testing.T) {
 }
 
 // strikeConductors reports whether it has struck two, while both rehearsals were under way.
-func (s *striker) strikeConductors(fault func(rig.Node) (undo func())) (struck bool) {
+func (s *striker) strikeConductors(fault nodeFault) (struck bool) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 3**patienceFlag)
 	defer cancel()
 	hasten := slowThePlay(s.cluster)

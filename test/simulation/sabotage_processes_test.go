@@ -40,6 +40,10 @@ var processBugs = []struct {
 		name: "hear a troupe's answer twice", file: "cluster/crew/company.go", from: "c.learn(x, answers)",
 		to: "answers = append(answers, answers[0])", caughtAs: countedTwice,
 	}},
+	{"-run ThatAddsUp/killed", bug{
+		name: "add a repeated answer to a sum", file: "cluster/crew/gather.go", from: "troupe.Sum(answers)",
+		to: "troupe.Sum(append(answers, answers[0]))", caughtAs: countedTwice,
+	}},
 	{"-run TwoWorkersHold", bug{name: "count a range that two workers hold twice", caughtAs: countedTwice}},
 	{"-run TroupesAreCastTwice", bug{
 		name: "keep a troupe that was given up", file: "cluster/crew/company.go",

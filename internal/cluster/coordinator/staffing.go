@@ -237,13 +237,13 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 	return all
 }
 
-// strongerPodium returns the best that is quicker than some worker as the conductor of a crew, or nil. The worker has
-// a head start, which is greater in a small crew: its own troupe is cued without a network, and never waits.
+// strongerPodium returns the best that would conduct a crew more quickly than some worker, even if that were idle, or
+// nil. The worker has a head start, which is greater in a small crew: its own troupe is cued without a network.
 func strongerPodium(podiums []candidate, worker candidate, workers, shards int) (best *candidate) {
 	if workers < 2 || shards < fewestShardsShared {
 		return nil
 	}
-	most := worker.worth() * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
+	most := max(worker.rank, 1) * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
 	for i, podium := range podiums {
 		worth := podium.rank * min(podiumsPart*float64(podium.Threads)/float64(1+podium.plays), conductorsThreads)
 		hasRoom := podium.Memory/int64(1+podium.plays) >= min(worker.Memory, int64(shards)*bytesPerShard)

@@ -5,6 +5,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,10 @@ var clusters atomic.Int64
 type Size struct {
 	Replicas, Coordinators, Workers int
 	Distance                        Distance
+	// Small gives each worker one thread, and has it and the coordinators log at the debug level.
+	Small bool
+	// CoordinatorThreads is by default that of every other node.
+	CoordinatorThreads int
 }
 
 // Start starts a cluster in dir. It does not wait until it is ready.
@@ -63,6 +68,12 @@ func Start(binary, dir string, size Size) (*Cluster, error) {
 	c.replicas = c.newNodes("replica", "journal", size.Replicas)
 	c.coordinators = c.newNodes("coordinator", "coordinator", size.Coordinators)
 	c.workers = c.newNodes("worker", "worker", size.Workers)
+	for _, n := range c.coordinators {
+		n.threads = cmp.Or(size.CoordinatorThreads, n.threads)
+	}
+	if size.Small {
+		c.makeSmall()
+	}
 	if err := errors.Join(c.reservePorts(slices.Concat(c.replicas, c.coordinators)...), c.makeMembers()); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -72,6 +83,15 @@ func Start(binary, dir string, size Size) (*Cluster, error) {
 	}
 	start(c.nodes()...)
 	return c, nil
+}
+
+func (c *Cluster) makeSmall() {
+	for _, n := range c.workers {
+		n.command = append(n.command, "--threads", "1")
+	}
+	for _, n := range slices.Concat(c.coordinators, c.workers) {
+		n.command = append(n.command, "--log-level", "debug")
+	}
 }
 
 // Stop ends the cluster. Its error tells of nodes that ended by themselves, and of faults that could not be made.
@@ -112,7 +132,7 @@ func (c *Cluster) newNodes(title, role string, count int) (nodes []*node) {
 func (c *Cluster) newNode(name, role, clusterFile string) *node {
 	data := filepath.Join(c.dir, name)
 	return &node{
-		name: name, role: role, data: data, log: data + ".log", problem: c.problem,
+		name: name, role: role, data: data, log: data + ".log", problem: c.problem, threads: 2,
 		command: []string{c.binary, "serve", role, "--cluster", clusterFile, "--data", data},
 	}
 }

@@ -28,6 +28,7 @@ type node struct {
 	identity   atomic.Pointer[tls.Config]
 	command    []string
 	env        []string
+	threads    int
 	log        string
 	problem    func(error)
 
@@ -48,7 +49,7 @@ func (n *node) start() {
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
 	cmd.Stderr = log
-	cmd.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=2"}, n.env)
+	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", n.threads)}, n.env)
 	// In the test's own process group, a paused node would get all of it hung up when the test's shell left.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := cmd.Start(); err != nil {

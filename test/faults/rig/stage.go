@@ -42,11 +42,16 @@ func (c *Cluster) Node(name string) Node {
 }
 
 // Workers returns them all.
-func (c *Cluster) Workers() (workers []Node) {
-	for _, name := range names(c.workers) {
-		workers = append(workers, c.Node(name))
+func (c *Cluster) Workers() []Node { return c.staged(c.workers) }
+
+// Coordinators returns them all.
+func (c *Cluster) Coordinators() []Node { return c.staged(c.coordinators) }
+
+func (c *Cluster) staged(nodes []*node) (all []Node) {
+	for _, name := range names(nodes) {
+		all = append(all, c.Node(name))
 	}
-	return workers
+	return all
 }
 
 // Process returns the node that runs as that process, if one does.
@@ -185,6 +190,9 @@ func (r Replica) Ration(size int) (spent <-chan struct{}, heal func()) {
 func (r Replica) Installed() int {
 	return bytes.Count(r.node.readLog(), []byte("installed a checkpoint"))
 }
+
+// Log returns that of all its lives.
+func (n Node) Log() string { return string(n.node.readLog()) }
 
 // Logged reports whether a text is in its log.
 func (n Node) Logged(text string) bool { return n.Mentions(text) > 0 }
