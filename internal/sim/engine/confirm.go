@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -34,48 +33,65 @@ func (t *trial) open() bool {
 // confirmation holds the further lotteries of one rehearsal.
 type confirmation struct {
 	*Rehearsal
-	solved  *solution
-	guesses guesses
-	// mu is held while a lottery is taken into phases and trials, and by a guess that reads them.
+	// Only the rehearsal changes the fields up to guesses. mu is held for that, and by any other who reads them.
 	mu     sync.Mutex
+	solved *solution
+	// phases is nil until the records are judged. From then on, solved and stakes stay as they are.
 	phases []report.Phase
 	trials []*trial
 	// stakes holds the largest. All but the last are worth replaying.
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
 	calmUntil int64
+	guesses   guesses
 }
 
-func (r *Rehearsal) newConfirmation(s *solution) *confirmation {
-	all := guesses{latest: map[int]*guess{}, group: parallel.NewGroup()}
-	return &confirmation{Rehearsal: r, solved: s, guesses: all, calmUntil: keyset.Always}
+func (r *Rehearsal) newConfirmation(ctx context.Context) *confirmation {
+	return &confirmation{Rehearsal: r, guesses: newGuesses(ctx), calmUntil: keyset.Always}
 }
+
+// learn takes in the solution as it stands.
+func (c *confirmation) learn(s solution) { c.change(func() { c.solved = &s }) }
 
 // confirm takes back each go among the records' phases that does not stand.
-func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) error {
-	r, s := c.Rehearsal, c.solved
-	c.phases = phases
+func (c *confirmation) confirm(ctx context.Context, phases []report.Phase) (err error) {
+	var trials []*trial
 	for i := range phases {
-		if p := &phases[i]; s.needsLotteries(i, p) {
+		if p := &phases[i]; c.solved.needsLotteries(i, p) {
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
 			}
-			c.trials = append(c.trials, &trial{phase: i, report: p})
+			trials = append(trials, &trial{phase: i, report: p})
 		}
 	}
-	c.dropNeedless()
-	if !c.goesOn() {
-		return nil
-	}
-	r.enter(Confirming)
-	c.beginEarly(ctx) // A new leader may have had too few workers before.
-	stakes, err := r.largestStakes(ctx)
-	if err == nil {
-		c.stakes = stakes[:1+mostReplayed(r.Job.roster.Len())]
-		err = c.want(ctx, &further{held: s.held, judged: phases})
-	}
+	c.change(func() {
+		c.phases, c.trials = phases, trials
+		c.dropNeedless()
+		if c.goesOn() {
+			c.enter(Confirming)
+			err = c.takeRecords(ctx)
+		}
+	})
 	for err == nil && c.goesOn() {
 		err = c.holdNext(ctx)
+	}
+	return err
+}
+
+// takeRecords finds what the trials want after those.
+func (c *confirmation) takeRecords(ctx context.Context) error {
+	stakes, err := c.largestStakes(ctx)
+	if err == nil {
+		c.stakes = stakes[:1+mostReplayed(c.Job.roster.Len())]
+		err = c.want(ctx, &further{held: c.solved.held, judged: c.phases})
+	}
+	return c.unlessFailed(err)
+}
+
+// unlessFailed keeps any more from being begun after an error, which leaves the trials half done.
+func (c *confirmation) unlessFailed(err error) error {
+	if err != nil {
+		c.guesses.end()
 	}
 	return err
 }
@@ -91,22 +107,28 @@ func (s *solution) loads() int { return 1 + max(s.Census.Candidates, 1) }
 
 // holdNext takes one more lottery.
 func (c *confirmation) holdNext(ctx context.Context) error {
-	f, err := c.next(ctx)
+	f, err := c.next()
+	calmUntil := c.calmUntil
 	if err == nil && c.findsCalm() {
-		c.calmUntil, err = c.firstDrop(f.held)
+		calmUntil, err = c.firstDrop(f.held)
 	}
 	if err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, t := range c.trials {
-		c.take(t, f)
-	}
-	if err := c.poolLuck(f); err != nil {
-		return err
-	}
-	return c.want(ctx, f)
+	c.change(func() {
+		c.calmUntil = calmUntil
+		delete(c.guesses.latest, f.lottery.Number)
+		delete(c.guesses.judgings, f.lottery.Number)
+		for _, t := range c.trials {
+			c.take(t, f)
+		}
+		err = c.poolLuck(f)
+		if err == nil {
+			err = c.want(ctx, f)
+		}
+		err = c.unlessFailed(err)
+	})
+	return err
 }
 
 // findsCalm reports whether the next lottery is the first with more load than the records'.

@@ -85,14 +85,17 @@ func (b *bulletin) post(p *Play) {
 	}
 }
 
+func (b *bulletin) peek() *Play {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.latest
+}
+
 // next waits for another state than one that was seen. It returns nil if ctx has ended without one.
 func (b *bulletin) next(ctx context.Context, seen *Play) *Play {
 	for {
 		over := ctx.Err() != nil
-		b.mu.Lock()
-		latest := b.latest
-		b.mu.Unlock()
-		switch {
+		switch latest := b.peek(); {
 		case latest != seen:
 			return latest
 		case over:

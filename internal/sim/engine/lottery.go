@@ -51,11 +51,17 @@ type holding struct {
 	play    *play.Play
 	company Company
 
+	// outlook is that of the last news, which counts them.
+	outlook outlook
+	news    int
+
 	tracker tracker
 	// stretches holds those so far. The last is still growing, unless the play has stopped there.
 	stretches []stretch
 	stopped   bool
 }
+
+type outlook struct{ dropped, settled bool }
 
 func (h *holding) run(ctx context.Context) (*Play, error) {
 	defer h.endPlay()
@@ -106,6 +112,7 @@ func (h *holding) takeUp(saved *play.Saved, soFar []Shares) error {
 func (h *holding) with(legs []leg) *Play {
 	p := *h.order
 	p.Legs, p.Trail = legs, nil
+	p.Settled = false
 	return &p
 }
 
@@ -190,8 +197,8 @@ func (h *holding) playPhase(ctx context.Context) error {
 		}
 		if err == nil && p.Events > h.Budget && p.Reached < span.To {
 			err = h.review(ctx)
-		} else if err == nil && h.audience.Tell != nil && h.Due != nil && h.Due() {
-			h.audience.Tell(h.with(append(slices.Clip(h.legs), h.legSoFar(p.Reached))))
+		} else if err == nil && h.audience.Tell != nil {
+			h.tell()
 		}
 		if err != nil {
 			return err
@@ -199,6 +206,25 @@ func (h *holding) playPhase(ctx context.Context) error {
 	}
 	h.stop()
 	return nil
+}
+
+// tell gives the audience the play as it stands, if that is due. Other lotteries wait for the first further one to
+// drop a query, and the rehearsal for it to settle.
+func (h *holding) tell() {
+	const mostNews = 4
+	p := h.play
+	now := outlook{dropped: p.Dropped()}
+	now.settled = now.dropped && p.Reached-p.Stirred > h.Job.root.Sets[h.Job.root.SetAt(p.Reached)].TTL &&
+		slices.Min(append([]int64{keyset.Never}, h.order.ShortFrom[2+h.Phase:]...)) == keyset.Never
+	isNews := h.order.Lottery.Number == 1 && h.news < mostNews && now != h.outlook
+	if isNews {
+		h.news, h.outlook = h.news+1, now
+	}
+	if h.Due != nil && h.Due() || isNews {
+		told := h.with(append(slices.Clip(h.legs), h.legSoFar(p.Reached)))
+		told.Settled = now.settled
+		h.audience.Tell(told)
+	}
 }
 
 func (h *holding) advance(ctx context.Context, phase keyset.Span) error {

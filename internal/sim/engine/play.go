@@ -30,6 +30,8 @@ type Play struct {
 	Cramped bool
 	// Legs holds the phases so far. Only the last can be unfinished.
 	Legs []leg
+	// Settled is set, while it goes on, if it has dropped queries and seems to be done with that.
+	Settled bool
 	// Trail, unless nil, spares the next phase some work. Stretches holds what a Conduct has played, once that is over.
 	Trail     *trail
 	Stretches []stretch
@@ -129,6 +131,9 @@ type held struct {
 	Until  int64
 	Played []*playedPhase
 }
+
+// upTo leaves out all but so many phases.
+func (h held) upTo(phases int) held { return held{h.Shares[:phases], h.Until, h.Played[:phases]} }
 
 func (j *Job) outcome(p *Play) held {
 	h := held{Until: keyset.Never, Played: make([]*playedPhase, p.phases())}

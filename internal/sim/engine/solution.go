@@ -40,9 +40,7 @@ func (s *solution) needsLotteries(phase int, p *report.Phase) bool {
 }
 
 // upTo leaves out the play of all but so many phases.
-func (s *solution) upTo(phases int) *solution {
-	return &solution{s.Census, held{Shares: s.Shares[:phases], Until: s.Until, Played: s.Played[:phases]}}
-}
+func (s *solution) upTo(phases int) *solution { return &solution{s.Census, s.held.upTo(phases)} }
 
 // describe adds the load to a phase's report. One in or before which the play ended is no go,
 // and nor is one without room for its denials.

@@ -50,6 +50,12 @@ func (s *Shares) Encode(phase int, until int64) []byte {
 	return data
 }
 
+// PlayedOut returns what Encode would for a whole phase, given what it has for a part after which nothing is dropped.
+func PlayedOut(data []byte) []byte {
+	_, unplayed := binary.Uvarint(data[1:])
+	return append([]byte{data[0], 0}, data[1+unplayed:]...)
+}
+
 func (l *lane) encode(from, to int64) (data []byte) {
 	var places []uint16 // by code, from one
 	last, known := l.share(from-1).Code(), uint16(0)
