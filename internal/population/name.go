@@ -51,15 +51,21 @@ func PrefixIn(id string) netip.Prefix {
 
 // CheckID refuses one that looks like an address and cannot be read as one, since no signal would find it.
 func CheckID(id string) *fault.Error {
-	if !strings.ContainsAny(id, ".:") {
-		return nil
+	_, err := checkedSource(id)
+	return err
+}
+
+// checkedSource is PlainID and CheckID.
+func checkedSource(id string) (string, *fault.Error) {
+	n, isAddress := parseName(id)
+	if isAddress || !hasDotOrColon(id) || !likeAddress.MatchString(n.source) || endsInDomain(n.source) {
+		return n.source, nil
 	}
-	if n, isAddress := parseName(id); isAddress || !likeAddress.MatchString(n.source) || endsInDomain(n.source) {
-		return nil
-	}
-	return fault.BadInputf("%s looks like an address, but cannot be read as one", input.Quote(id)).
+	return n.source, fault.BadInputf("%s looks like an address, but cannot be read as one", input.Quote(id)).
 		WithFix("write it like 192.0.2.1, 192.0.2.1:5353, [2001:db8::1]:5353 or 192.0.2.0/24, or use a name")
 }
+
+func hasDotOrColon(text string) bool { return strings.Contains(text, ".") || strings.Contains(text, ":") }
 
 var (
 	likeAddress = regexp.MustCompile(`(?i)^\W*(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)
@@ -112,7 +118,7 @@ func parseNetwork(id, host, length string) (_ Name, isAddress bool) {
 // parseHost reads an address or a name, with a port as in URLs, or as BIND, Unbound or tcpdump print it.
 func parseHost(text string) (n Name, isAddress bool) {
 	text = plainName(text)
-	if !strings.ContainsAny(text, ".:") {
+	if !hasDotOrColon(text) {
 		return Name{source: text}, false
 	}
 	if n, isAddress := parseAddress(text); isAddress {

@@ -57,7 +57,7 @@ type Roster struct {
 	caches   map[int]tableRow
 
 	// firstCaches holds the first of drawnCaches with each remainder, and is quicker to read.
-	firstCaches  [1 << 12]atomic.Pointer[drawnCache]
+	firstCaches  []atomic.Pointer[drawnCache]
 	drawnCaches  sync.Map  // index to *drawnCache
 	variants     *sync.Map // variant to *profile.Profile
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]

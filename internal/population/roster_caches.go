@@ -2,7 +2,9 @@ package population
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
 )
@@ -37,6 +39,8 @@ func (r *Roster) openCaches() ([]*table, error) {
 			g.rows = append(g.rows, index)
 		}
 	}
+	const fewestPlaces, placesForEach = 1 << 12, 4
+	r.firstCaches = make([]atomic.Pointer[drawnCache], 1<<bits.Len(uint(max(fewestPlaces, placesForEach*len(r.caches))-1)))
 	return tables, nil
 }
 
@@ -78,7 +82,7 @@ func (r *Roster) Depth(b *Behaviour) (depth int, err error) {
 }
 
 func (r *Roster) cache(index int) (*drawnCache, error) {
-	first := &r.firstCaches[uint(index)%uint(len(r.firstCaches))]
+	first := &r.firstCaches[index&(len(r.firstCaches)-1)]
 	if cache := first.Load(); cache != nil && cache.index == index {
 		return cache, nil
 	}

@@ -70,10 +70,11 @@ func (r *reader) checkSources(rows []inventory.Row) error {
 	err := parallel.Try(len(respelt), func(shard int) error {
 		for i := shard * ShardSize; i < min((shard+1)*ShardSize, len(rows)); i++ {
 			row := &rows[i]
-			if err := CheckID(row.ID); err != nil && r.files[row.File] != storedName {
+			source, err := checkedSource(row.ID)
+			if err != nil && r.files[row.File] != storedName {
 				return err.At(r.files[row.File], int(row.Line))
 			}
-			if isRespelt(*row) {
+			if source != row.ID {
 				respelt[shard] = append(respelt[shard], row)
 			}
 		}
