@@ -6,6 +6,8 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // Shards returns the number of shards, which depends only on the population.
@@ -57,7 +59,7 @@ func splitID(id string) (group string, n int) {
 	return "", 0
 }
 
-// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads its shard.
+// ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads its row.
 func (r *Roster) ID(index int) (string, error) {
 	s, i, err := r.ShardWith(index)
 	if err != nil {
@@ -66,7 +68,8 @@ func (r *Roster) ID(index int) (string, error) {
 	return string(s.AppendID(nil, i)), nil
 }
 
-// ShardWith returns a shard and a position in it that stand for the resolver at an index. A cache needs no loading.
+// ShardWith returns a shard and a position in it that stand for the resolver at an index, and for no other.
+// A cache needs no loading, and any other row only its own chunk.
 func (r *Roster) ShardWith(index int) (*Shard, int, error) {
 	if cache, ok := r.caches[index]; ok {
 		return &Shard{roster: r, table: cache.table}, cache.i, nil
@@ -74,11 +77,21 @@ func (r *Roster) ShardWith(index int) (*Shard, int, error) {
 	if index < 0 || index >= r.total {
 		return nil, 0, fmt.Errorf("there is no resolver %d among %d", index, r.total)
 	}
-	s, err := r.Shard(r.ShardOf(index))
+	if s := r.atHand(r.ShardOf(index)); s != nil {
+		return s, index - s.First, nil
+	}
+	t, err := r.openRows(index-r.generated, index-r.generated+1, value.AllFields)
 	if err != nil {
 		return nil, 0, err
 	}
-	return s, index - s.First, nil
+	return r.shardOf(t), 0, r.bindAndCheck(t)
+}
+
+// ExpectWith says that ShardWith will soon be asked for an index.
+func (r *Roster) ExpectWith(index int) {
+	if row := index - r.generated; !r.MayBeCache(index) && index < r.total {
+		r.expectChunks(r.chunksWith(row, row+1))
+	}
 }
 
 // Generated reports whether a shard holds generated resolvers, and so costs nothing to load.
