@@ -65,7 +65,9 @@ func checkedSource(id string) (string, *fault.Error) {
 		WithFix("write it like 192.0.2.1, 192.0.2.1:5353, [2001:db8::1]:5353 or 192.0.2.0/24, or use a name")
 }
 
-func hasDotOrColon(text string) bool { return strings.Contains(text, ".") || strings.Contains(text, ":") }
+func hasDotOrColon(text string) bool {
+	return strings.Contains(text, ".") || strings.Contains(text, ":")
+}
 
 var (
 	likeAddress = regexp.MustCompile(`(?i)^\W*(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)

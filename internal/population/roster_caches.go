@@ -40,7 +40,8 @@ func (r *Roster) openCaches() ([]*table, error) {
 		}
 	}
 	const fewestPlaces, placesForEach = 1 << 12, 4
-	r.firstCaches = make([]atomic.Pointer[drawnCache], 1<<bits.Len(uint(max(fewestPlaces, placesForEach*len(r.caches))-1)))
+	places := max(fewestPlaces, placesForEach*len(r.caches))
+	r.firstCaches = make([]atomic.Pointer[drawnCache], 1<<bits.Len(uint(places-1)))
 	return tables, nil
 }
 

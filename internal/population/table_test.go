@@ -35,7 +35,7 @@ func thinlyUpdated(t *testing.T, seed uint64) (pop *population.Population) {
 	for range 3 {
 		text.Reset()
 		for range 1 << r.IntN(9) {
-			text.WriteString(row(r.IntN(rows+rows/10)))
+			text.WriteString(row(r.IntN(rows + rows/10)))
 		}
 		roster, pop = revise(t, p, roster, headings+text.String())
 	}
