@@ -142,6 +142,10 @@ func (c *Coordinator) attend(
 		if audience.Progress != nil {
 			audience.Progress(report.Progress)
 		}
+		if c.hasOutgrown(p) {
+			c.callOff(ctx, p)
+			return nil, crew.ErrResigned
+		}
 		if report.Resigned {
 			return nil, crew.ErrResigned
 		}

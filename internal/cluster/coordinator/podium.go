@@ -1,8 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -60,4 +64,66 @@ func (c *Coordinator) livePodiums(yield func(*member, *link.Node) bool) {
 			return
 		}
 	}
+}
+
+// A podium has podiumsPart of its coordinator's threads, and the links have the rest. The leader's counts for less,
+// since it also adds up the rounds, and a play elsewhere outlives it.
+const podiumsPart, leadersPart = 0.75, 0.75
+
+// podiums lists those that could conduct a play. The lock is held.
+func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
+	if p.workersOnly || p.failures > 0 {
+		return nil
+	}
+	for m, node := range c.livePodiums {
+		podium := candidate{Node: *node, rank: 1, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
+		podium.plays = len(node.Conducts)
+		for _, other := range c.plays {
+			if other.conductor == node.Instance && !slices.Contains(node.Conducts, other.key) {
+				podium.plays++
+			}
+		}
+		if !m.peer {
+			podium.rank = leadersPart
+		}
+		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
+			all = append(all, podium)
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.lot, b.lot) })
+	return all
+}
+
+// strongerPodium returns the best that would conduct a crew more quickly than some worker, even if that were idle, or
+// nil. The worker has a head start, which is greater in a small crew: its own troupe is cued without a network.
+func strongerPodium(podiums []candidate, worker candidate, workers, shards int) (best *candidate) {
+	if workers < 2 || shards < fewestShardsShared {
+		return nil
+	}
+	most := max(worker.rank, 1) * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
+	for i, podium := range podiums {
+		worth := podium.rank * min(podiumsPart*float64(podium.Threads)/float64(1+podium.plays), conductorsThreads)
+		hasRoom := podium.Memory/int64(1+podium.plays) >= min(worker.Memory, int64(shards)*bytesPerShard)
+		if worth > most && hasRoom {
+			best, most = &podiums[i], worth
+		}
+	}
+	return best
+}
+
+// hasOutgrown reports whether a worker conducts a wide crew, which a far stronger podium could take over. It may have
+// begun alone, or before the coordinators had all come.
+func (c *Coordinator) hasOutgrown(p *ledPlay) bool {
+	const wide, far = 10, 2
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.onPodium || len(p.crew) <= wide {
+		return false
+	}
+	for _, node := range c.liveWorkers {
+		if node.Instance == p.conductor {
+			return strongerPodium(c.podiums(p), candidate{Node: *node, rank: far}, len(p.crew), p.shards) != nil
+		}
+	}
+	return false
 }

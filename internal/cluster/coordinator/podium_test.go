@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 )
@@ -153,6 +154,41 @@ func TestALeaderThatConductsIsLost(t *testing.T) {
 	if led != 1 {
 		t.Errorf("the conductor was the leader %d times", led)
 	}
+}
+
+// Every cue is slow, so that the play outlasts the coming of a strong coordinator and of more workers.
+func TestAWorkerHandsAGrownCrewToAStrongCoordinator(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	want := digestsAlone(t, echoingStorm)
+	inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
+		var workers []string
+		begun := make(chan struct{})
+		wire := &tripwire{trip: func() { close(begun) }, meddle: func(call *link.Call) {
+			if call.Cue != nil {
+				parallel.Sleep(c.ctx, time.Second/4)
+			}
+		}}
+		join := func(count int) {
+			for range count {
+				name := fmt.Sprint("worker-", len(workers))
+				workers = append(workers, name)
+				c.startWorkerBy(name, worker.Config{Name: name, Instance: name}, c.through(wire.passes))
+			}
+			c.awaitWorkers(len(workers))
+			time.Sleep(time.Second)
+		}
+		join(3)
+		c.submit("storm", p, pop, 1)
+		<-begun
+		bill := c.strengthen(c.names[1-slices.Index(c.names, c.run("storm").Coordinator)])
+		join(10)
+		if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" {
+			t.Errorf("(-alone +cluster):\n%s", diff)
+		}
+		if len(bill.list()) != 1 || c.playsOn(workers) != 1 {
+			t.Errorf("%q conducted, and workers %d times", bill.list(), c.playsOn(workers))
+		}
+	})
 }
 
 // The ballast stands for what the play takes in the coordinator, which is also the leader.

@@ -15,14 +15,8 @@ import (
 const (
 	// fewestShardsShared is the least for which a play is worth exchanges between workers.
 	fewestShardsShared = 8
-	// Each further troupe loosens the bounds, and adds to what the conductor must take in. So a play gets at most
-	// mostThreads, or as many as give each mostPerThread shards. See journal/scheduler-on-machines.md.
-	mostThreads, mostPerThread = 64, 16
 	// conductorsThreads is about how many a conductor can keep busy.
 	conductorsThreads = 8
-	// A podium has podiumsPart of its coordinator's threads, and the links have the rest. The leader's counts for less,
-	// since it also adds up the rounds, and a play elsewhere outlives it.
-	podiumsPart, leadersPart = 0.75, 0.75
 	// bytesPerShard is what a play needs to be quick.
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
@@ -30,55 +24,6 @@ const (
 	// mostReserves is how many idle workers a conductor is told of, in case it loses one of its crew.
 	mostReserves = 6
 )
-
-// usefulThreads returns the most that make a play quicker.
-func usefulThreads(shards int) int { return min(shards, max(mostThreads, shards/mostPerThread)) }
-
-// abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side as
-// soon as each has a few threads. The others get only what the records' play leaves.
-func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	width, useful := c.machine.Width(order.Claim.Run), usefulThreads(shards)
-	plays := 1 + (width-useful)/(useful/4+1)
-	if sure {
-		plays = width / (useful/20 + 1)
-	}
-	var memory int64
-	for _, worker := range c.liveWorkers {
-		memory += worker.Memory / 2
-	}
-	memory = memory / int64(max(c.pool.Threads(false), 1)) * int64(width)
-	return max(min(plays, int(memory/(int64(shards)*bytesPerShard+1))), 1)
-}
-
-// threadsWanted gives the records' play all that it can use. The others share the rest, and one with the most load
-// counts twice. The lock is held.
-func (c *Coordinator) threadsWanted(p *ledPlay) int {
-	width, useful := c.machine.Width(p.order.Claim.Run), usefulThreads(p.shards)
-	switch {
-	case p.failures > 0:
-		return useful << min(2*p.failures, 20)
-	case p.lottery.Number == 0:
-		return min(useful, width)
-	}
-	parts := 0
-	for _, other := range c.siblings(p) {
-		if other.lottery.Number == 0 {
-			width -= useful
-		} else {
-			parts += other.parts()
-		}
-	}
-	return min(useful, width*p.parts()/parts)
-}
-
-func (p *ledPlay) parts() int {
-	if p.lottery.Most {
-		return 2
-	}
-	return 1
-}
 
 // siblings lists the plays of one's rehearsal, with itself. The lock is held.
 func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
@@ -208,47 +153,6 @@ func bestConductor(all []candidate, deposed []string) (best int) {
 		worth := w.worth() * float64(min(w.Threads, conductorsThreads))
 		if worth > most && !slices.Contains(deposed, w.Instance) {
 			best, most = i, worth
-		}
-	}
-	return best
-}
-
-// podiums lists those that could conduct a play. The lock is held.
-func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
-	if p.workersOnly || p.failures > 0 {
-		return nil
-	}
-	for m, node := range c.livePodiums {
-		podium := candidate{Node: *node, rank: 1, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
-		podium.plays = len(node.Conducts)
-		for _, other := range c.plays {
-			if other.conductor == node.Instance && !slices.Contains(node.Conducts, other.key) {
-				podium.plays++
-			}
-		}
-		if !m.peer {
-			podium.rank = leadersPart
-		}
-		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
-			all = append(all, podium)
-		}
-	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.lot, b.lot) })
-	return all
-}
-
-// strongerPodium returns the best that would conduct a crew more quickly than some worker, even if that were idle, or
-// nil. The worker has a head start, which is greater in a small crew: its own troupe is cued without a network.
-func strongerPodium(podiums []candidate, worker candidate, workers, shards int) (best *candidate) {
-	if workers < 2 || shards < fewestShardsShared {
-		return nil
-	}
-	most := max(worker.rank, 1) * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
-	for i, podium := range podiums {
-		worth := podium.rank * min(podiumsPart*float64(podium.Threads)/float64(1+podium.plays), conductorsThreads)
-		hasRoom := podium.Memory/int64(1+podium.plays) >= min(worker.Memory, int64(shards)*bytesPerShard)
-		if worth > most && hasRoom {
-			best, most = &podiums[i], worth
 		}
 	}
 	return best
