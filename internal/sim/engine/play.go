@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
@@ -97,11 +98,32 @@ func (p *Play) Key() Key {
 // String names the play, for logs.
 func (p *Play) String() string { return fmt.Sprint("lottery ", p.Lottery.Number) }
 
-// MarshalBinary encodes the play for a process of the same Version.
-func (p *Play) MarshalBinary() ([]byte, error) { return json.Marshal(p) }
+// MarshalBinary encodes the play for a process of the same Version. Nearly all of it is the legs' shares, which follow
+// the rest as they are.
+func (p *Play) MarshalBinary() ([]byte, error) {
+	rest, shares := *p, make([][]byte, 0, 2*len(p.Legs))
+	rest.Legs = slices.Clone(p.Legs)
+	for i, leg := range p.Legs {
+		shares, rest.Legs[i].Shares = append(shares, appendCounts(nil, len(leg.Shares)), leg.Shares), nil
+	}
+	text, err := json.Marshal(&rest)
+	return slices.Concat(slices.Insert(shares, 0, appendField(nil, text))...), err
+}
 
 // UnmarshalBinary reads what MarshalBinary wrote.
-func (p *Play) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, p) }
+func (p *Play) UnmarshalBinary(data []byte) error {
+	in := varint.Reader[[]byte]{Rest: data}
+	if err := json.Unmarshal(in.Take(int64(in.Uint())), p); err != nil {
+		return err
+	}
+	for i := range p.Legs {
+		p.Legs[i].Shares = slices.Clone(in.Take(int64(in.Uint())))
+	}
+	if !in.Done() {
+		return errDamaged
+	}
+	return nil
+}
 
 // An Audience follows a play. Either function may be nil.
 type Audience struct {

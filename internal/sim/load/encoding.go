@@ -35,19 +35,19 @@ func (s *Schedule) SitesIn(phase int) int { return s.Arrived(max(s.Phases[phase]
 // Encode returns the stored form of a phase's shares, as far as they are before a second.
 func (s *Shares) Encode(phase int, until int64) []byte {
 	span := s.stored(phase)
-	data := binary.AppendUvarint([]byte{sharesFormat}, uint64(max(span.To-until, 0)))
+	pieces := [][]byte{binary.AppendUvarint([]byte{sharesFormat}, uint64(max(span.To-until, 0)))}
 	for site := range s.SitesIn(phase) {
 		for transport := range keyset.Transports {
 			changes := s.lanes[site][transport].encode(span.From, min(span.To, until))
-			data = append(binary.AppendUvarint(data, uint64(len(changes))), changes...)
+			pieces = append(pieces, binary.AppendUvarint(nil, uint64(len(changes))), changes)
 		}
 	}
 	for _, crowd := range s.Crowds {
 		if span.Contains(crowd.From) {
-			data = crowd.appendTo(data, span)
+			pieces = append(pieces, crowd.appendTo(nil, span))
 		}
 	}
-	return data
+	return slices.Concat(pieces...)
 }
 
 // PlayedOut returns what Encode would for a whole phase, given what it has for a part after which nothing is dropped.
@@ -64,7 +64,8 @@ func (l *lane) encode(from, to int64) (data []byte) {
 			continue
 		}
 		if places == nil {
-			places = make([]uint16, int(CodeOfAll)+1)
+			const usualBytes = 3
+			places, data = make([]uint16, int(CodeOfAll)+1), make([]byte, 0, usualBytes*l.codesIn(from, to))
 		}
 		data = binary.AppendUvarint(data, uint64(now-from))
 		if place := &places[code]; *place > 0 {

@@ -114,6 +114,16 @@ func (l *lane) codes(span keyset.Span) iter.Seq2[int64, Code] {
 	}
 }
 
+// codesIn counts those of the pages from one second up to another.
+func (l *lane) codesIn(from, to int64) (count int) {
+	for number := from >> PageBits; number<<PageBits < to; number++ {
+		if page := l.page(number); page != nil {
+			count += len(page.codes)
+		}
+	}
+	return count
+}
+
 func (l *lane) page(number int64) *Page {
 	if place := number - l.first; uint64(place) < uint64(len(l.pages)) {
 		return l.pages[place]
@@ -182,7 +192,11 @@ func (l *lane) write(until int64) {
 			if l.latestShare == All {
 				break
 			}
-			l.put(at>>PageBits, newPage(noDrops.changes, slices.Clone(noDrops.codes)))
+			room := 1
+			if last := l.page(at>>PageBits - 1); last != nil { // Neighbours are mostly alike.
+				room = len(last.codes) * 5 / 4
+			}
+			l.put(at>>PageBits, newPage(noDrops.changes, append(make([]Code, 0, room), CodeOfAll)))
 		}
 		page, b := l.pages[place], &l.bands[place]
 		page.add(at&(PageSeconds-1), l.latestShare.Code())

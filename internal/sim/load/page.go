@@ -49,14 +49,13 @@ type Page struct {
 
 func newPage(changes Seconds, codes []Code) *Page {
 	p := &Page{codes: codes, changes: changes}
-	p.index(0)
+	p.index()
 	return p
 }
 
-// index counts the changes anew from a word on, and returns how many the page has.
-func (p *Page) index(from int) int {
-	count := int(p.before[from])
-	for word := from; word < len(p.changes); word++ {
+// index counts the changes, and returns how many the page has.
+func (p *Page) index() (count int) {
+	for word := range p.changes {
 		p.before[word] = uint16(count)
 		count += bits.OnesCount64(p.changes[word])
 	}
@@ -71,7 +70,9 @@ func (p *Page) add(at int64, code Code) {
 	case code != p.codes[len(p.codes)-1]:
 		p.changes[word] |= bit
 		p.codes = append(p.codes, code)
-		p.index(int(word))
+		for later := word + 1; later < int64(len(p.before)); later++ {
+			p.before[later] = uint16(len(p.codes))
+		}
 	}
 }
 
@@ -119,7 +120,7 @@ func ReadPage(in *varint.Reader[[]byte]) *Page {
 	for word := 1; word < len(p.changes); word++ {
 		p.changes[word] = in.Uint()
 	}
-	p.codes = make([]Code, p.index(0))
+	p.codes = make([]Code, p.index())
 	data := in.Take(2 * int64(len(p.codes)))
 	for i := range len(data) / 2 {
 		p.codes[i] = Code(binary.LittleEndian.Uint16(data[2*i:]))
