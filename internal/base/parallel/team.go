@@ -2,6 +2,7 @@ package parallel
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,9 @@ import (
 // Between loops, the helpers do its chores.
 // The zero value is ready for use, and needs no closing. A nil one has no helpers that stay.
 type Team struct {
+	// Threads, unless zero, is the most that take the turns of one loop, or stay.
+	Threads int
+
 	// idle counts the helpers that are awake, less the calls that are on their way to them.
 	idle atomic.Int64
 	// lately is about the nanoseconds that a loop has taken.
@@ -28,8 +32,13 @@ type Team struct {
 // brief is also how long a helper stays. See journal/wait-of-the-play.md.
 const brief = 2 * time.Millisecond
 
+func (t *Team) threads() int {
+	return min(cmp.Or(t.Threads, math.MaxInt), runtime.GOMAXPROCS(0))
+}
+
 // ForIf is that of the package. The caller takes turns too.
 func (t *Team) ForIf(worthSharing bool, n int, do func(i int)) {
+	worthSharing = worthSharing && (t == nil || t.threads() > 1)
 	if t == nil || !worthSharing || n <= 1 {
 		ForIf(worthSharing, n, do)
 		return
@@ -48,7 +57,7 @@ func (t *Team) ForIf(worthSharing bool, n int, do func(i int)) {
 			}
 		}
 	}
-	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(n, t.threads()) - 1 {
 		if t.claim() {
 			t.calls <- help
 		} else {
@@ -78,13 +87,13 @@ func (t *Team) TryIf(worthSharing bool, n int, do func(i int) error) error {
 // Meanwhile has a helper call a chore until that reports that it is done, whenever no loop needs the helper.
 // Each call should be short, and must not panic. Without a second core, nobody makes any.
 func (t *Team) Meanwhile(chore func() (more bool)) {
-	if t == nil || runtime.GOMAXPROCS(0) == 1 {
+	if t == nil || t.threads() == 1 {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.chores = append(t.chores, chore)
-	if t.helpers < runtime.GOMAXPROCS(0)-1 {
+	if t.helpers < t.threads()-1 {
 		t.hire(func() {})
 	}
 }
@@ -117,7 +126,7 @@ func (t *Team) await() func() {
 	const mostPauses = 1 << 8 // A test's clock may stand still.
 	var chore func() bool
 	// One thread is left to the caller, and to hear the network.
-	needed := t.idle.Add(1) < int64(runtime.GOMAXPROCS(0))
+	needed := t.idle.Add(1) < int64(t.threads())
 	stays := needed && t.lately.Load() < int64(brief)
 	for since, pauses := time.Now(), 0; ; pauses++ {
 		select {

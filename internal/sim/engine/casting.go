@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,7 +18,11 @@ type Casting struct {
 	Until int64
 	// Cramped is as in a Rehearsal.
 	Cramped bool
+	// Threads, unless zero, is the most that a troupe has work for.
+	Threads int
 }
+
+func (c Casting) threadsOf(all int) int { return min(all, cmp.Or(c.Threads, all)) }
 
 // Room returns the bytes that a process may spend on playing more quickly.
 func (c Casting) Room() int64 {
@@ -41,7 +46,7 @@ type Company struct {
 func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads int, room int64) (*troupe.Troupe, error) {
 	config := troupe.Config{
 		Root: j.root, Schedule: j.schedule, Roster: j.roster, Lottery: c.Lottery, Until: c.Until,
-		Size: positions.To - positions.From, Threads: threads, Room: room, Recurs: j.plan.Limits != nil,
+		Size: positions.To - positions.From, Threads: c.threadsOf(threads), Room: room, Recurs: j.plan.Limits != nil,
 	}
 	for position := range j.Shards() {
 		switch shard := j.shardAt(position); {
@@ -59,6 +64,7 @@ func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads in
 // Alone returns a company that plays everybody in this process.
 func (j *Job) Alone(c Casting, threads int) Company {
 	var all *troupe.Troupe
+	threads = c.threadsOf(threads)
 	cast := func(ctx context.Context, cue *troupe.Cue) (_ []*troupe.Answer, err error) {
 		if all == nil {
 			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, c.Room())

@@ -50,6 +50,8 @@ type holding struct {
 	ended   bool
 	play    *play.Play
 	company Company
+	// threads is as in the Casting of that.
+	threads int
 
 	// outlook is that of the last news, which counts them.
 	outlook outlook
@@ -144,26 +146,30 @@ func (h *holding) lastLeg() (last leg) {
 
 // newStage returns one whose troupes are cast whenever they are needed.
 func (h *holding) newStage() play.Stage {
-	const fewestForATeam = 1000 // See journal/bugs/a-team-slowed-a-tiny-play.md.
-	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
+	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
+		if h.company.Cast != nil && h.threads != h.play.Threads() {
+			h.dismiss()
+			return nil, play.ErrRecast
+		}
+		return h.cast().Cast(ctx, cue)
+	}
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
 		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
-		Cast: cast, Slack: slack, Room: h.casting().Room(), WithoutFigures: h.order.Lottery != load.Lottery{},
-		Solo: h.Job.roster.Len() < fewestForATeam,
+		Cast: cast, Slack: slack, Room: Casting{Cramped: h.order.Cramped}.Room(),
+		WithoutFigures: h.order.Lottery != load.Lottery{}, MostThreads: h.Threads, Abreast: h.order.Lottery.Number > 1,
 	}
 }
 
-func (h *holding) casting() Casting {
-	return Casting{h.order.Lottery, h.Job.root.Phases[h.order.phases()-1].To, h.order.Cramped}
-}
-
 func (h *holding) cast() Company {
-	switch casting := h.casting(); {
-	case h.company.Cast != nil:
-	case h.Cast != nil:
+	if h.company.Cast != nil {
+		return h.company
+	}
+	h.threads = h.play.Threads()
+	casting := Casting{h.order.Lottery, h.Job.root.Phases[h.order.phases()-1].To, h.order.Cramped, h.threads}
+	if h.Cast != nil {
 		h.company = h.Cast(casting)
-	default:
+	} else {
 		h.company = h.Job.Alone(casting, h.Threads)
 	}
 	return h.company

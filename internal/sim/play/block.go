@@ -25,6 +25,9 @@ type block struct {
 	tries, steps table
 	// losing holds the seconds in which any query is dropped or refused, and dropping those in which any is dropped.
 	losing, dropping load.Seconds
+	// stormy holds all those of its storms, and may hold more.
+	stormy  load.Seconds
+	fetched load.Rate
 }
 
 // mostInBlock is the bytes of one that has tries and floods of every way.
@@ -39,6 +42,7 @@ func (b *block) open(site int, from int64) {
 	b.tries.clear(0)
 	b.steps.clear(0)
 	b.losing, b.dropping = load.Seconds{}, load.Seconds{}
+	b.stormy = load.Seconds{}
 }
 
 func (b *block) partOf(span keyset.Span) keyset.Span {
@@ -98,6 +102,8 @@ func (b *block) correct(shares *load.Shares, until int64) {
 	b.untouched = max(b.untouched, span.To)
 	b.losing.Clear(from, to)
 	b.dropping.Clear(from, to)
+	b.stormy.Clear(from, to)
+	b.fetched = b.tries.fetch(from, to)
 	for transport := range keyset.Transports {
 		b.drafts[transport].Begin(shares.Page(b.site, transport, b.zero>>load.PageBits), from)
 	}
@@ -106,6 +112,9 @@ func (b *block) correct(shares *load.Shares, until int64) {
 		udp, tcp := e.site.ServeEach(&e.Offered)
 		if udp&tcp == load.All && e.site.RefusesAny(&e.Offered) {
 			b.losing.Fill(e.from, e.to)
+		}
+		if e.isStormy() {
+			b.stormy.Fill(e.from, e.to)
 		}
 		if e.from != last.to || udp != last.udp || tcp != last.tcp {
 			b.note(last)

@@ -18,6 +18,12 @@ type excess struct {
 	rough bool
 }
 
+// isStormy reports whether it is not for floods alone.
+func (e *excess) isStormy() bool {
+	const floodsPerTry = 4
+	return floodsPerTry*e.Tries.Sum() > e.Floods.Sum()
+}
+
 // excesses yields those of a span. Where the floods fit, it looks only at the suspects, which must all have tries.
 func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seconds, rough bool) iter.Seq[*excess] {
 	return func(yield func(*excess) bool) {

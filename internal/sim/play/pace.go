@@ -18,6 +18,8 @@ type pace struct {
 	effort int
 	// fixed is the cost of a round, in work.
 	fixed int
+	// blocks is how many make a round worth that. More would only push each other out of the processor's cache.
+	blocks int
 	// idle is the work that the troupes could do while a round travels, if they are many and far away. loose is set
 	// while they play less than that again. What is in vain then costs nothing, and a narrow window would cost rounds.
 	idle  int
@@ -47,8 +49,8 @@ func (p *pace) lead() int64 {
 
 // allowance returns that of the next cue, given a Stage's slack.
 func (p *pace) allowance(slack int) int {
-	const distant = 1 << 14
-	p.fixed = slack * troupe.WorkOfPlay
+	const distant, fewestBlocks, resolversPerBlock = 1 << 14, 32, 1 << 9
+	p.fixed, p.blocks = slack*troupe.WorkOfPlay, fewestBlocks+slack+p.resolvers/resolversPerBlock
 	p.idle = max(slack-distant, 0) * troupe.WorkOfPlay
 	return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1
 }

@@ -30,8 +30,10 @@ type Stage struct {
 	Room int64
 	// WithoutFigures spares the time that those take, which is much of the leader's.
 	WithoutFigures bool
-	// Solo keeps no helpers awake between rounds, which costs more than it saves where those are tiny.
-	Solo bool
+	// MostThreads is how many the process has. Abreast is set if many plays may share those, so that none is waited for
+	// alone.
+	MostThreads int
+	Abreast     bool
 }
 
 // A Play is one lottery, from some second on.
@@ -55,11 +57,12 @@ type Play struct {
 	unknown load.Rate
 	// ration is that of the next cue.
 	ration int
-	// mostBlocks is how many each site has room for.
-	mostBlocks int
-	pace       pace
-	team       *parallel.Team
-	trays      [troupe.Stripes]tray
+	pace   pace
+	staff  staff
+	team   *parallel.Team
+	trays  [troupe.Stripes]tray
+	// stale holds the blocks that the last cue has corrected.
+	stale []*block
 	// atRisk is room for the tickets that each page calls for.
 	atRisk []load.Rate
 }
@@ -80,12 +83,8 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
 		ration: troupe.MostRation,
 	}
-	const forBlocks = 3 // The rest is for points and rhythms.
-	p.mostBlocks = max(int(p.Room/forBlocks/int64(len(stage.Schedule.Sites)+1)/mostInBlock), 8)
 	p.Shares.Lottery = lottery
-	if !stage.Solo {
-		p.team = new(parallel.Team)
-	}
+	p.beginWithThreads()
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
 			Play: p, number: number, first: from >> load.PageBits, built: from >> load.PageBits,
@@ -151,6 +150,9 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.pace.adapt(cue, &found, points)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips
+	if !cue.Afresh {
+		p.reviewThreads(&found, len(p.stale), int(p.frontier>>load.PageBits-cue.Frontier>>load.PageBits))
+	}
 	return nil
 }
 
@@ -168,12 +170,14 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	for _, s := range p.sites {
 		s.watch(cue)
 	}
+	p.keepToBlocks(cue)
 	cue.Window = p.buildUpTo(func(*site) int64 { return cue.Window })
 	p.horizon = cue.Horizon
-	var stale []*block
+	stale := p.stale[:0]
 	for _, s := range p.sites {
 		stale = s.appendStale(stale, cue.Window)
 	}
+	p.stale = stale
 	p.team.ForIf(len(stale) > worthSharing, len(stale), func(i int) { stale[i].correct(p.Shares, cue.Window) })
 	for _, b := range stale {
 		for _, r := range b.revisions {
@@ -190,6 +194,28 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		cue.Sites[s.number].Guess = s.guess(cue.Window)
 	}
 	return cue
+}
+
+// mostBlocks returns how many each site may have.
+func (p *Play) mostBlocks() int {
+	const forBlocks = 3 // The rest is for points and rhythms.
+	return max(min(int(p.Room/forBlocks/int64(len(p.sites)+1)/mostInBlock), p.pace.blocks), 8)
+}
+
+// keepToBlocks narrows a cue's window if more of its pages are watched than the pace has blocks for.
+func (p *Play) keepToBlocks(cue *troupe.Cue) {
+	left := p.pace.blocks
+	for end := p.frontier | (load.PageSeconds - 1) + 1; end < p.frontier+p.pace.width; end += load.PageSeconds {
+		for _, s := range p.sites {
+			if place := int((end-1)>>load.PageBits - s.first); place < len(s.pages) && s.pages[place].watched {
+				left--
+			}
+		}
+		if left <= 0 {
+			p.pace.width = end - p.frontier
+			cue.Window, cue.Ahead = min(cue.Window, end), min(cue.Ahead, p.frontier+p.pace.lead())
+		}
+	}
 }
 
 // build has each site do so, while the cast is at work. It stops where the cue has more watched, or all the beats of

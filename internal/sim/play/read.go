@@ -29,7 +29,7 @@ func (s *site) findFinal(span keyset.Span) {
 // read gives the gauge those seconds. It reads nothing else that a later page bears on.
 func (s *site) read(span keyset.Span) {
 	const atOnce, worthSharing = 64, 8
-	for blocks := range slices.Chunk(s.final, min(atOnce, s.mostBlocks/2)) {
+	for blocks := range slices.Chunk(s.final, min(atOnce, s.mostBlocks()/2)) {
 		s.extracts = append(s.extracts, make([]extract, max(len(blocks)-len(s.extracts), 0))...)
 		s.team.ForIf(len(blocks) > worthSharing, len(blocks), func(i int) {
 			s.extract(&s.extracts[i], blocks[i], blocks[i].partOf(span))
@@ -41,11 +41,12 @@ func (s *site) read(span keyset.Span) {
 }
 
 func (s *site) extract(x *extract, b *block, span keyset.Span) {
-	const floodsPerTry = 4
 	served, all := x.served[:0], storms(x.storms[:0])
-	suspects := b.tries.used
+	suspects, rough := b.tries.used, s.WithoutFigures && s.dropped
+	if rough {
+		suspects = b.stormy
+	}
 	suspects.Meet(&b.losing)
-	rough := s.WithoutFigures && s.dropped
 	for e := range b.excesses(s.Schedule, span, &suspects, rough) {
 		if !b.losing.Has(e.from) {
 			continue
@@ -56,8 +57,8 @@ func (s *site) extract(x *extract, b *block, span keyset.Span) {
 			served = append(served, load.Served{})
 			served[len(served)-1].Set(stretch, &e.Offered, udp, tcp)
 		}
-		if tries := e.Tries.Sum(); floodsPerTry*tries > e.Floods.Sum() {
-			all.add(stretch, tries.Whole())
+		if e.isStormy() {
+			all.add(stretch, e.Tries.Sum().Whole())
 		}
 	}
 	x.served, x.storms = served, all

@@ -45,5 +45,7 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 func (p *Play) Skip(until int64) *Play {
 	saved := p.Save()
 	saved.Reached = until
-	return Resume(p.Stage, saved, p.Shares)
+	later := Resume(p.Stage, saved, p.Shares)
+	later.staff, later.team = p.staff, p.team
+	return later
 }

@@ -138,7 +138,7 @@ func (s *site) watchOn(cue *troupe.Cue, from int64) {
 // affords reports whether there is room for those that an order needs at once.
 func (s *site) affords(span keyset.Span) bool {
 	needed := int(min(span.To>>load.PageBits, max(s.built, s.wentBackFrom)) - span.From>>load.PageBits)
-	return s.blocks == 0 || needed <= max(s.mostBlocks-s.blocks, 0)
+	return s.blocks == 0 || needed <= max(s.mostBlocks()-s.blocks, 0)
 }
 
 func (s *site) order(orders *troupe.Orders, span keyset.Span) {
@@ -170,7 +170,7 @@ func (s *site) build(until int64) int64 {
 			continue
 		case page.block != nil:
 			page.block.corrected = min(page.block.corrected, max(page.block.zero, s.frontier))
-		case s.blocks >= s.mostBlocks && s.built<<load.PageBits > s.frontier:
+		case s.blocks >= s.mostBlocks() && s.built<<load.PageBits > s.frontier:
 			return s.built << load.PageBits
 		default:
 			page.block = s.newBlock(s.built)
@@ -183,7 +183,7 @@ func (s *site) build(until int64) int64 {
 
 // expect gives the watched pages before a second empty blocks, if there is ample room. Their points then need not wait.
 func (s *site) expect(until int64) {
-	for number := s.built; number<<load.PageBits < until && s.blocks < s.mostBlocks/2; number++ {
+	for number := s.built; number<<load.PageBits < until && s.blocks < s.mostBlocks()/2; number++ {
 		if page := s.pageAt(number); page.watched && page.block == nil {
 			page.block = s.newBlock(number)
 		}

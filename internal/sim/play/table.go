@@ -57,16 +57,34 @@ func (t *table) add(points []troupe.Point, later int64) (count int, sum load.Rat
 	return count, sum, earliest
 }
 
+// isSparse reports whether it is quicker to go to each second that is used than through all.
+func (t *table) isSparse() bool { return t.used.Count(0, load.PageSeconds) < load.PageSeconds/6 }
+
+// fetch brings near the cells of a sparse one, from one second up to another, so that the waits for those overlap.
+// The caller must keep the result.
+func (t *table) fetch(from, to int64) (sum load.Rate) {
+	if t.isSparse() {
+		for at := range t.used.Each(from, to) {
+			udp, tcp, both := t.at(at)
+			sum += udp + tcp + both
+		}
+	}
+	return sum
+}
+
 // clear does so from a second on.
 func (t *table) clear(from int64) {
-	for at := t.used.First(from, load.PageSeconds); at < load.PageSeconds; {
-		end := at | 63 + 1
-		for _, cells := range t.ways {
-			if cells != &noCells {
-				clear(cells[at:end])
+	sparse := t.isSparse()
+	for _, cells := range t.ways {
+		switch {
+		case cells == &noCells:
+		case sparse:
+			for at := range t.used.Each(from, load.PageSeconds) {
+				cells[at] = 0
 			}
+		default:
+			clear(cells[from:])
 		}
-		at = t.used.First(end, load.PageSeconds)
 	}
 	t.used.Clear(from, load.PageSeconds)
 }
