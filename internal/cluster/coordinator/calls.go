@@ -40,6 +40,9 @@ func (c *Coordinator) answerPeer(ctx context.Context, call *link.Call) (*link.An
 	if call.Fetch != nil {
 		return &link.Answer{Stored: c.stored(call.Fetch)}, nil
 	}
+	if call.AddUp != nil {
+		return c.addUp(ctx, call.Order)
+	}
 	if call.Cue != nil && call.To == "" {
 		c.gather(ctx, call.Order)
 		return &link.Answer{}, nil

@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
@@ -197,6 +198,7 @@ func (c *Coordinator) drive(
 		}
 		return c.round(ctx, order, meter.Round)
 	}
+	rehearsal.Helpers = func() []census.Helper { return c.helpers(order) }
 	c.buildOnLatest(ctx, run, rehearsal)
 	shards := rehearsal.Job.Shards()
 	rehearsal.Abreast = func(sure bool) int { return c.abreast(order, shards, sure) }

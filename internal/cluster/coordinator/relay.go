@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
@@ -51,6 +52,9 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if assign.Task != nil && assign.Task.IsFirstCensus() && assign.Priority == dispatch.Foreground {
+		go c.prepareToAddUp(context.WithoutCancel(ctx), assign.Order)
+	}
 	began, sum := time.Now(), link.NewSum(ctx)
 	var parts []*link.Answer
 	merged, passes := 0, assign.Task != nil && !assign.Task.HasTallies()

@@ -137,6 +137,8 @@ type Order struct {
 	Renew, Dismiss uint64
 	// Fetch asks a coordinator for the items of shelves, or the outcomes, that it has stored.
 	Fetch []engine.Key
+	// AddUp asks a coordinator to add up a portion of a census. The answer is its one result.
+	AddUp []byte
 }
 
 // For returns the order for one of its rehearsal's tasks.

@@ -61,6 +61,14 @@ type step struct {
 	way  load.Way
 }
 
+// viewOf returns one of the views, or none if it leaves a site out.
+func (t *tally) viewOf(site, place int) View {
+	if t.views[place].sites()>>site&1 == 0 {
+		return View{}
+	}
+	return t.views[place]
+}
+
 // fill returns a site's cells for some parts of a column.
 func (t *tally) fill(ctx context.Context, site int, parts [][]byte) ([]cell, error) {
 	cells := make([]cell, 1+len(t.Schedule.Phases))
@@ -69,8 +77,9 @@ func (t *tally) fill(ctx context.Context, site int, parts [][]byte) ([]cell, err
 		c := &cells[i]
 		c.grain, ends = t.grains[site], append(ends, t.Schedule.SpanOf(i-1).To)
 		c.spreads = !Everybody(t.Resolvers) && t.Closer < closest
-		if t.views[i].sites()>>site&1 == 1 {
-			c.view, c.long = t.views[i], map[rhythm]*pile[series]{}
+		c.view = t.viewOf(site, i)
+		if c.view != (View{}) {
+			c.long = map[rhythm]*pile[series]{}
 			c.agenda.Reset(c.view.Span, false)
 		}
 	}
@@ -107,24 +116,20 @@ func (c *cell) join(other *cell) {
 	}
 }
 
-// addUp fills and gauges the cells of a column, given its part of each sheet.
-func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
-	const bytesForAThread, mostThreads = 1 << 19, 4
-	site, bytes := column%len(t.grains), 0
-	for _, data := range parts {
-		bytes += len(data)
-	}
-	filled := make([][]cell, min(1+bytes/bytesForAThread, mostThreads))
+// addUp returns the cells of a column, filled and gauged, given its part of each sheet.
+func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) ([]cell, error) {
+	const bytesForAThread, mostThreads = 1 << 18, 4
+	site := column % len(t.grains)
+	filled := make([][]cell, min(1+bytesIn(parts)/bytesForAThread, mostThreads, runtime.GOMAXPROCS(0)))
 	err := parallel.Each(ctx, len(filled), func(i int) (err error) {
 		filled[i], err = t.fill(ctx, site, parts[len(parts)*i/len(filled):len(parts)*(i+1)/len(filled)])
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	cells := filled[0]
-	t.cells[column] = cells
-	return parallel.Each(ctx, len(cells), func(i int) error {
+	return cells, parallel.Each(ctx, len(cells), func(i int) error {
 		c := &cells[i]
 		for _, others := range filled[1:] {
 			c.join(&others[i])

@@ -8,7 +8,6 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -78,15 +77,13 @@ type Sheets struct {
 	Shards [][]byte
 	// AmpleUntil, unless nil, is that of the census before the play.
 	AmpleUntil *int64
+	// Helpers share the adding up. They must have the same Schedule, and know of no AmpleUntil.
+	Helpers []Helper
 }
 
 // Tally adds them up.
 func Tally(ctx context.Context, sheets Sheets) (*Census, error) {
-	s := sheets.Schedule
-	t := tally{Sheets: sheets, gauged: s, grains: sheets.grains(s.Timeline), views: sheets.views(s)}
-	if t.isAmple() {
-		t.gauged = load.NewAmpleSchedule(s.Timeline)
-	}
+	s, t := sheets.Schedule, newTally(sheets)
 	columns := make([][][]byte, 2*len(s.Sites))
 	for _, data := range sheets.Shards {
 		if err := t.read(data, columns); err != nil {
@@ -98,14 +95,13 @@ func Tally(ctx context.Context, sheets Sheets) (*Census, error) {
 			columns[i], columns[half+i] = append(columns[i], columns[half+i]...), nil
 		}
 	}
-	t.cells = make([][]cell, len(columns))
-	if err := parallel.Each(ctx, len(columns), func(i int) error { return t.addUp(ctx, i, columns[i]) }); err != nil {
+	if err := t.addUpAll(ctx, columns); err != nil {
 		return nil, err
 	}
 	c, doubtful := &Census{Candidates: t.candidates, LeastBuffer: usualBuffer - t.narrowing}, t.opaque
 	c.AmpleUntil = keyset.Always
 	for phase := load.Past; phase < len(s.Phases); phase++ {
-		doubtful = c.add(&t, phase) || doubtful
+		doubtful = c.add(t, phase) || doubtful
 		if phase != load.Past {
 			c.Doubtful = append(c.Doubtful, doubtful)
 		}
@@ -123,6 +119,15 @@ type tally struct {
 	cells [][]cell
 	// past holds what the sites need in that. The first phase answers for it.
 	past []report.Site
+}
+
+func newTally(sheets Sheets) *tally {
+	s := sheets.Schedule
+	t := &tally{Sheets: sheets, gauged: s, grains: sheets.grains(s.Timeline), views: sheets.views(s)}
+	if t.isAmple() {
+		t.gauged = load.NewAmpleSchedule(s.Timeline)
+	}
+	return t
 }
 
 // isAmple reports whether every query is taken to be answered. Only the whole load of a play gives its drops.

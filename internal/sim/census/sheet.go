@@ -30,7 +30,7 @@ type heading struct {
 
 // A column is a list of entries, in varints:
 //
-//	age of its form | [period | weight | times | way] | first second, less the last entry's | length
+//	age of its form | [period | weight | times | way] | first second, less the last entry's | length in periods
 //
 // The form follows if its age is zero.
 type column struct {
@@ -110,7 +110,7 @@ func (c *column) add(f form, first, last int32) {
 		c.data = binary.AppendUvarint(binary.AppendUvarint(c.data, uint64(f.weight)), uint64(f.times))
 		c.data, c.forms = append(c.data, byte(f.way)), append(c.forms, f)
 	}
-	c.data = binary.AppendUvarint(binary.AppendVarint(c.data, int64(first-c.at)), uint64(last-first))
+	c.data = binary.AppendUvarint(binary.AppendVarint(c.data, int64(first-c.at)), uint64((last-first)/max(f.period, 1)))
 	c.at = first
 }
 
@@ -158,7 +158,7 @@ func readColumn(ctx context.Context, data []byte, visit func(t *load.Tries, time
 		}
 		f := forms[len(forms)-max(age, 1)]
 		t = load.Tries{First: t.First + int32(in.Int()), Period: f.period, Weight: f.weight, Way: f.way}
-		t.Last = t.First + int32(in.Uint())
+		t.Last = t.First + int32(in.Uint())*max(f.period, 1)
 		if in.Damaged || f.way > load.OverBoth {
 			return errDamaged
 		}

@@ -19,7 +19,15 @@ func (r *Rehearsal) count(
 	if err != nil {
 		return nil, err
 	}
+	if r.Helpers != nil {
+		sheets.Helpers = r.Helpers()
+	}
 	return census.Tally(ctx, sheets)
+}
+
+// AddUp does what a census.Helper of the job's rehearsal is asked for.
+func (j *Job) AddUp(ctx context.Context, portion []byte) ([]byte, error) {
+	return census.AddUp(ctx, j.schedule, portion)
 }
 
 func (r *Rehearsal) sheets(
