@@ -98,6 +98,11 @@ func (m *machine) useIn(s span) (u use) {
 	return u
 }
 
+func (m *machine) idleIn(s span) string {
+	u := m.useIn(s)
+	return fmt.Sprintf("%.0f%% idle", 100*u[idle]/max(u.total(), 1))
+}
+
 func (all machines) entries(wanted func(entry) bool) (found []entry) {
 	for _, m := range all {
 		for _, e := range m.log {

@@ -3,7 +3,7 @@
 // Give each node a machine and --log-level debug, and run "where sample PID" beside it. Then collect a folder for
 // each machine, named as its node is, with the node's "log" and those "samples":
 //
-//	go run ./bench/where table RUN FOLDER...   # a row for each round and play of a rehearsal
+//	go run ./bench/where table RUN FOLDER...   # a row for each round and play of a rehearsal, and each gap
 //	go run ./bench/where sweep NAME FOLDER...  # one row for all runs whose names begin so
 //
 // A row says when half of the phase's workers had finished, when nine in ten had, and when the last had. For a play

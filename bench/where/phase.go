@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A phase is a round, a play or a sweep.
+// A phase is a round, a play, a gap between those, or a sweep.
 type phase struct {
 	name string
 	span
@@ -36,7 +36,51 @@ func (all machines) rehearsal(run string) (phases []phase) {
 		}
 	}
 	slices.SortFunc(phases, func(a, b phase) int { return a.from.Compare(b.from) })
-	return phases
+	return all.withGaps(run, phases)
+}
+
+// withGaps adds the times in which all workers wait, from a run's claim to its last write to the journal.
+func (all machines) withGaps(run string, phases []phase) (whole []phase) {
+	const shortest = 20 * time.Millisecond
+	own := all.entries(func(e entry) bool { return e.Run == run })
+	if len(phases) == 0 {
+		return nil
+	}
+	reached := slices.MinFunc(own, byTime).Time
+	fill := func(to time.Time) {
+		if gap := (span{reached, to}); gap.length() >= shortest {
+			whole = append(whole, all.gap(run, gap))
+		}
+	}
+	for _, p := range phases {
+		fill(p.from)
+		whole, reached = append(whole, p), slices.MaxFunc([]time.Time{reached, p.to}, time.Time.Compare)
+	}
+	fill(slices.MaxFunc(own, byTime).Time)
+	return whole
+}
+
+func byTime(a, b entry) int { return a.Time.Compare(b.Time) }
+
+// gap shows the leader, and the coordinators that add up a census with it.
+func (all machines) gap(run string, whole span) phase {
+	p := phase{name: "the leader", span: whole}
+	var parts []string
+	for _, m := range all {
+		helps := machines{m}.entries(func(e entry) bool {
+			return e.Run == run && e.Msg == "added up a part of a census" && whole.holds(e.Time)
+		})
+		for _, e := range helps {
+			p.name, parts = "adding up", append(parts, fmt.Sprintf("%s added up for %.2f", m.name, e.Took.Seconds()))
+		}
+		leads := func(e entry) bool { return e.Run == run && e.Msg == "claiming a run" }
+		if len(helps) > 0 || slices.ContainsFunc(m.log, leads) {
+			p.workers++
+			p.add(m.useIn(whole), 1)
+		}
+	}
+	p.tail = strings.Join(parts, "; ")
+	return p
 }
 
 func (all machines) sweep(name string) []phase {
@@ -44,7 +88,6 @@ func (all machines) sweep(name string) []phase {
 	if len(found) == 0 {
 		return nil
 	}
-	byTime := func(a, b entry) int { return a.Time.Compare(b.Time) }
 	whole := span{slices.MinFunc(found, byTime).Time, slices.MaxFunc(found, byTime).Time}
 	return []phase{all.round("sweep", whole, func(e entry) bool {
 		return e.Msg == "computed a range" || e.Msg == "computed a whole run" || e.Msg == "cast a troupe"
@@ -130,9 +173,12 @@ func (all machines) play(conductor *machine, begun entry) phase {
 			p.add(m.useIn(p.span), 1)
 		}
 	}
-	own := conductor.useIn(p.span)
-	p.tail = fmt.Sprintf("%d exchanges; the conductor was %.0f%% idle", len(exchanges),
-		100*own[idle]/max(own.total(), 1))
+	p.tail = fmt.Sprintf("%d exchanges; %s conducted, %s", len(exchanges), conductor.name, conductor.idleIn(p.span))
+	for _, m := range all {
+		if slices.ContainsFunc(m.log, func(e entry) bool { return e.Msg == "added up answers" && p.holds(e.Time) }) {
+			p.tail += fmt.Sprintf("; %s added up, %s", m.name, m.idleIn(p.span))
+		}
+	}
 	names := slices.SortedFunc(maps.Keys(lasts), func(a, b string) int { return cmp.Compare(lasts[b], lasts[a]) })
 	for _, name := range names[:min(len(names), 3)] {
 		p.tail += fmt.Sprintf("; %s was %.2f late", name, lasts[name].Seconds())
