@@ -61,9 +61,10 @@ func fromSender(r *http.Request) context.Context {
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
 		return r.Context()
 	}
+	holder := wire.Holder(r.Context())
 	return journal.WithSender(r.Context(), journal.Sender{
 		Key: pki.KeyID(r.TLS.PeerCertificates[0]), Planner: wire.Caller(r.Context()).Role == pki.Planner,
-		Issuer: wire.Holder(r.Context()).Issuer,
+		Issuer: holder.Issuer, Generation: holder.Generation,
 	})
 }
 

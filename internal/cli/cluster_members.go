@@ -220,7 +220,8 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 			return err
 		}
 	}
-	if err := m.noteMissed(ctx); err != nil {
+	revoked, err := m.revokedKeys(ctx)
+	if err != nil {
 		return err
 	}
 	roster, err := m.change(ctx, replica.Change{Remove: name})
@@ -228,13 +229,10 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 		return err
 	}
 	// Whoever holds the revocation knows that the removal is saved. Only then may `up` stop the node.
-	layout, err := m.shutOut(ctx, roster, name, note)
+	layout, err := m.shutOut(ctx, roster, revoked, name, note)
 	if err != nil {
 		return fault.Unavailablef("the removal of %s has begun, but not ended: %w", name, err).
 			WithFix("keep its disk, since a cold start may need it, and repeat the command")
-	}
-	if err := m.home.CheckShutOut(name); err != nil {
-		return err
 	}
 	// A member needs a majority of the replicas that it knows, so it must hear of this removal before the next.
 	if !parallel.Sleep(ctx, node.RevokedWithin) {
@@ -247,18 +245,15 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 	})
 }
 
-// shutOut revokes the keys of a node that has been removed, unless it has only ever run inside commands.
-// Then it has the folder adopt the roster without that node.
-func (m members) shutOut(ctx context.Context, roster replica.Roster, name, note string) (config.Layout, error) {
-	if issued, err := m.home.IssuedTo(); err != nil || !slices.Contains(issued, name) {
-		return m.adopt(roster, err)
-	}
+// shutOut revokes the keys of a node that has been removed, and then has the folder adopt the roster without it.
+func (m members) shutOut(
+	ctx context.Context, roster replica.Roster, revoked []string, name, note string,
+) (config.Layout, error) {
 	var layout config.Layout
-	revoke, err := m.home.Revocation(name)
+	revoke, err := m.home.Removal(name, revoked)
 	if err != nil {
 		return layout, err
 	}
-	revoke.Needed = 0
 	err = m.home.Revoking(revoke, func() error {
 		all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
 		layout, err = m.adopt(roster, err)

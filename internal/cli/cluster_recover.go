@@ -37,15 +37,7 @@ folder here and name it with --survivor. Every replica gets a new key, and the o
 				if err != nil {
 					return err
 				}
-				err = a.print(result, func(s *screen) { s.recovered(result, recovery.DryRun, home.Remote()) })
-				if err != nil || recovery.DryRun {
-					return err
-				}
-				layout, err := home.Layout()
-				for _, node := range layout.Replicas {
-					err = cmp.Or(err, home.CheckShutOut(node.Name))
-				}
-				return err
+				return a.print(result, func(s *screen) { s.recovered(result, recovery.DryRun, home.Remote()) })
 			})
 		},
 	}

@@ -23,8 +23,8 @@ func (a *app) clusterRevokeCommand() *cobra.Command {
 	var note string
 	cmd := &cobra.Command{
 		Use:   "revoke DIR NAME",
-		Short: "Shut one member's certificate out of the cluster",
-		Long: `Saves the revocation in the journal, and returns once no node admits the certificate any more.
+		Short: "Shut one member's certificates out of the cluster",
+		Long: `Saves the revocation in the journal, and returns once no node admits any certificate of NAME.
 Its open connections are closed. This cannot be undone, but "rollcall cluster issue" gives NAME a new one.
 
 DIR is the folder of "rollcall cluster init" or of "rollcall up": only its authority may revoke.
@@ -48,10 +48,7 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	}
 	var all []journal.Revocation
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
-		if err := (members{client, home}).noteMissed(ctx); err != nil {
-			return err
-		}
-		revoke, err = members{client, home}.spare(ctx, revoke)
+		revoke, err = members{client, home}.revocation(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -85,9 +82,6 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	case err != nil:
 		return err
 	}
-	if err := home.CheckShutOut(name); err != nil {
-		return err
-	}
 	if !parallel.Sleep(ctx, node.RevokedWithin) {
 		return fault.Unavailablef("the revocation is saved, but time ran out before every node had to know of it")
 	}
@@ -98,39 +92,35 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	})
 }
 
-// noteMissed comes before the folder hears the journal's revocations, so that it can tell which were not its own.
-func (m members) noteMissed(ctx context.Context) error {
+// revokedKeys returns the journal's. It refuses a folder that has missed a rotation.
+func (m members) revokedKeys(ctx context.Context) ([]string, error) {
 	if m.home.Remote() {
 		if err := m.home.CheckIssuers(m.Issuers(ctx)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	all, err := m.Revocations(ctx)
-	if err != nil {
-		return err
-	}
-	roster, err := m.Roster(ctx)
-	if err != nil {
-		return err
-	}
-	// A removal has revoked every key of its node, and no folder has issued one since.
-	all = slices.DeleteFunc(all, func(r journal.Revocation) bool { return slices.Contains(roster.Former, r.Member) })
-	return m.home.NoteMissed(journal.KeysOf(all))
+	return journal.KeysOf(all), err
 }
 
-// spare refuses to revoke a replica that the journal cannot do without. It brings the revocation's voters up to date.
-func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.ShutOut, error) {
-	if revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
-		return revoke, nil
+// revocation refuses to revoke a replica that the journal cannot do without. It goes by the journal's voters and list.
+func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, error) {
+	revoked, err := m.revokedKeys(ctx)
+	if err != nil {
+		return journal.ShutOut{}, err
 	}
-	err := askAgainIfRefused(ctx, func() error {
-		_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
+	revoke, err := m.home.Revocation(name, revoked...)
+	if err != nil || revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
+		return revoke, err
+	}
+	err = askAgainIfRefused(ctx, func() error {
+		_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{name}}))
 		return err
 	})
 	if err != nil {
 		return revoke, err
 	}
-	return m.home.Revocation(revoke.Member)
+	return m.home.Revocation(name, revoked...)
 }
 
 // askAgainIfRefused gives a leader that has just been elected two seconds to hear how the others are.

@@ -69,7 +69,7 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
 			return err
 		}
-		if err := (members{client, home}).noteMissed(ctx); err != nil {
+		if _, err := (members{client, home}).revokedKeys(ctx); err != nil {
 			return err
 		}
 		return home.Revoking(retire, func() error {

@@ -158,7 +158,10 @@ func (l *Ledger) void(b *runRecord, c Command, approvals []Entry) {
 // voidApprovalsBy ends the approvals that were given with some keys, which a thief may have used.
 func (l *Ledger) voidApprovalsBy(keys []string, c Command) {
 	retired := c.ShutOut.Role == RoleOfAuthority && len(keys) > 0 // Any key may have hung on that one.
-	l.voidApprovalsUnless(func(e Entry) bool { return !slices.Contains(keys, e.Key) && !retired }, c)
+	byName := c.Format >= formatGenerations && len(keys) > 0
+	l.voidApprovalsUnless(func(e Entry) bool {
+		return !slices.Contains(keys, e.Key) && !retired && (!byName || e.Actor != c.ShutOut.Member)
+	}, c)
 }
 
 func (l *Ledger) voidApprovalsUnless(sound func(Entry) bool, c Command) {

@@ -41,6 +41,8 @@ func (r rollover) act(line string) error {
 		}
 	case "shuts-out":
 		c.ShutOut = &journal.ShutOut{Keys: words[2:3]}
+	case "dismisses":
+		c.ShutOut = &journal.ShutOut{Member: words[2], Keys: []string{"a generation"}}
 	case "rotates":
 		c.ShutOut = &journal.ShutOut{Role: journal.RoleOfAuthority, Keys: []string{"old"}}
 	case "recovers":
@@ -65,6 +67,7 @@ func TestAnIrreversibleStepNeedsOtherOperators(t *testing.T) {
 		"!bob guesses, !bob guesses 0123456789abcdef":                                      report.Go,
 		"bob approves, cy approves, cy regrets, !ann steps, cy approves, ann steps":        report.Go,
 		"bob approves, cy approves, root shuts-out cy, !ann steps, di approves, ann steps": report.Go,
+		"bob approves, cy approves, root dismisses cy, !ann steps, di approves, ann steps": report.Go,
 		"bob approves, cy approves, root rotates, !ann steps":                              report.Go,
 		"bob approves, cy approves, root recovers, !ann steps":                             report.Go,
 		"bob approves, cy approves, root restores, bob approves, !ann steps, cy approves":  report.Go,

@@ -20,10 +20,11 @@ type Command struct {
 	Actor  string    `json:"actor,omitempty"`
 	At     time.Time `json:"at"`
 	Note   string    `json:"note,omitempty"`
-	// Issuer, Key and Planner are the Sender's.
-	Issuer  string `json:"issuer,omitempty"`
-	Key     string `json:"key,omitempty"`
-	Planner bool   `json:"planner,omitempty"`
+	// Issuer, Key, Generation and Planner are the Sender's.
+	Issuer     string `json:"issuer,omitempty"`
+	Key        string `json:"key,omitempty"`
+	Generation string `json:"generation,omitempty"`
+	Planner    bool   `json:"planner,omitempty"`
 	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
 	RequestID string `json:"request_id,omitempty"`
 

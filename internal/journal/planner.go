@@ -11,8 +11,8 @@ import (
 type Sender struct {
 	// Key, unless empty, is that of the certificate. Once the key is revoked, the sender's commands are refused.
 	Key string
-	// Issuer is the key of the certificate's authority, for which the same holds.
-	Issuer string
+	// The same holds for Issuer, the key of the certificate's authority, and for the ID of its Generation.
+	Issuer, Generation string
 	// Planner is set if the sender may rehearse and branch, but change only their own rehearsals.
 	Planner bool
 }

@@ -12,11 +12,15 @@ import (
 // RoleOfAuthority stands for a role where an authority's own key is revoked, and with it all that it has issued.
 const RoleOfAuthority = "authority"
 
+// formatGenerations ends all the approvals of a member that is revoked, whichever key gave them.
+const formatGenerations = 8
+
 // ShutOut shuts a member's keys out of the cluster, for good. It belongs to no run.
 type ShutOut struct {
-	Member string   `json:"member"`
-	Role   string   `json:"role"`
-	Keys   []string `json:"keys"`
+	Member string `json:"member"`
+	Role   string `json:"role"`
+	// Keys may hold the IDs of generations too, which stand for all the keys in them.
+	Keys []string `json:"keys"`
 	// Others holds the key of each other member with that role, and Needed is how many of them must still be
 	// valid. The ledger counts them, so that two revocations cannot each rely on the member that the other shuts out.
 	Others []string `json:"others,omitempty"`
@@ -35,7 +39,7 @@ type Revocation struct {
 
 // checkKey refuses a command that a replica took in before its sender was shut out.
 func (l *Ledger) checkKey(c Command) error {
-	for _, key := range []string{c.Key, c.Issuer} { // Commands of format 5 and before name no issuer.
+	for _, key := range []string{c.Key, c.Issuer, c.Generation} { // Older commands name only the first or two.
 		if revocation, revoked := l.revocations[key]; revoked && key != "" {
 			return fault.New(fault.Forbidden, "the certificate of %s was revoked", revocation.Member).
 				WithFix("get a new one from `rollcall cluster issue`")

@@ -53,7 +53,7 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 	}
 	command.At, command.Attempt = s.Now().Truncate(time.Millisecond), attemptOf(ctx)
 	command.Key, command.Planner = SenderOf(ctx).Key, SenderOf(ctx).Planner
-	command.Issuer = SenderOf(ctx).Issuer
+	command.Issuer, command.Generation = SenderOf(ctx).Issuer, SenderOf(ctx).Generation
 	encoded, err := command.encodeRequest()
 	if err != nil {
 		return Run{}, err

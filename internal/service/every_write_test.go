@@ -114,6 +114,7 @@ func TestEveryWritePassesTheSameChecks(t *testing.T) {
 		t.Run(method.Name, func(t *testing.T) {
 			s := newScene(t, method.Name)
 			s.changesNothing(journal.Sender{Key: "revoked"}, "of a revoked key", fault.Forbidden)
+			s.changesNothing(journal.Sender{Key: "sound", Generation: "revoked"}, "of a revoked name", fault.Forbidden)
 			s.changesNothing(journal.Sender{Key: "sound", Issuer: "revoked"}, "of a retired authority", fault.Forbidden)
 			if method.Name != "Branch" {
 				s.changesNothing(journal.Sender{Planner: true}, "of a planner", fault.Forbidden)

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
-	"halvard.example/rollcall/internal/cli"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -32,7 +31,7 @@ func TestTheLastReleaseCanFollowARecoveryInAnUpgrade(t *testing.T) {
 	ledger := journal.NewLedger()
 	data, none := recovery.Survivors[0], func() ([][]byte, error) { return nil, nil }
 	check(t, replica.Refound(data, must.Have(replica.Inspect(data)).Identity, ledger, none)) // This replays the log.
-	if ledger.Format() != journal.CommandFormat-1 || len(ledger.Revocations()) != 3 {
+	if ledger.Format() != journal.CommandFormat-1 || len(ledger.Revocations()) != 6 {        // keys and generations
 		t.Errorf("the log has format %d, and revokes %v", ledger.Format(), ledger.Revocations())
 	}
 }
@@ -53,13 +52,18 @@ func TestAFolderThatMissedARecoveryMakesNoOther(t *testing.T) {
 	must.Have(must.Have(folder.Open(site)).Recover(recovery))
 }
 
-func TestARecoverySaysThatALostReplicaMayHaveAnotherKey(t *testing.T) {
+func TestARecoveryShutsOutAKeyThatAnotherCopyIssued(t *testing.T) {
 	site, recovery := lostMajority(t)
-	home := must.Have(folder.Open(site))
-	check(t, home.NoteMissed(must.Have(home.Revocation("replica-2")).Keys))
-	var said bytes.Buffer
-	code := cli.Main([]string{"cluster", "recover", site, "--survivor", recovery.Survivors[0]}, &said, &said)
-	if code != 4 || !strings.Contains(said.String(), "earlier keys of replica-2") {
-		t.Errorf("it exits with %d: %s", code, &said)
+	later := filepath.Join(t.TempDir(), "site")
+	check(t, os.CopyFS(later, os.DirFS(site)))
+	check(t, must.Have(folder.Open(later)).Move("replica-2", "127.0.0.1:5"))
+	must.Have(must.Have(folder.Open(site)).Recover(recovery))
+	revoked := must.Have(config.LoadRevoked(filepath.Join(site, "authority")))
+	falls := func(dir string) bool {
+		member := must.Have(config.Load(filepath.Join(dir, "members", "replica-2", "cluster.json")))
+		return member.Identity.Holder().FallsWith(revoked)
+	}
+	if !falls(later) || falls(site) {
+		t.Errorf("the lost key is shut out: %t, and the new one: %t", falls(later), falls(site))
 	}
 }

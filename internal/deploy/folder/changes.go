@@ -55,13 +55,7 @@ func (f *Folder) Adopt(roster replica.Roster) (config.Layout, error) {
 		if err != nil || i < 0 || !joined && !f.has(issuingMark(seat.Name)) {
 			continue
 		}
-		peer := s.Peers()[i]
-		if joined && s.Remote && f.Pending(peer.Role) != seat.Address {
-			err = f.noteMissed(peer.Name)
-		}
-		if err == nil {
-			err = f.issue(peer)
-		}
+		err = f.issue(s.Peers()[i])
 	}
 	return s.Layout, err
 }

@@ -24,8 +24,8 @@ func (f *Folder) earlierKeys(name string) string { return f.Path("authority", "e
 
 // noteIssued records a member's certificate, and keeps the key of the one before, since copies of that stay valid.
 func (f *Folder) noteIssued(name string, certificate []byte) error {
-	if _, key, err := readCertificate(f.issuedFile(name)); err == nil {
-		if err := atomicfile.Write(filepath.Join(f.earlierKeys(name), key), nil); err != nil {
+	if was, err := f.certificate(name); err == nil {
+		if err := atomicfile.Write(filepath.Join(f.earlierKeys(name), was.key), nil); err != nil {
 			return err
 		}
 	}
@@ -47,11 +47,11 @@ func (f *Folder) IssuedTo() ([]string, error) {
 	for _, renamed := range []bool{false, true} {
 		for _, name := range members {
 			path := f.Path("members", name, "cert.pem")
-			peer, key, unreadable := readCertificate(path)
-			if unreadable != nil || renamed != (peer.Name != name) {
+			found, unreadable := readCertificate(path)
+			if unreadable != nil || renamed != (found.Name != name) {
 				continue
 			}
-			if err := f.noteFound(path, peer.Name, key, renamed); err != nil {
+			if err := f.noteFound(path, found.Name, found.key, renamed); err != nil {
 				return nil, err
 			}
 		}
@@ -77,38 +77,72 @@ func (f *Folder) noteFound(path, name, key string, renamed bool) error {
 
 // keysOf returns every key that a member has had, the latest first.
 func (f *Folder) keysOf(name string) ([]string, error) {
-	_, key, err := f.certificate(name)
+	latest, err := f.certificate(name)
 	if err != nil {
 		return nil, err
 	}
 	earlier, err := fileNames(f.earlierKeys(name))
-	return append([]string{key}, earlier...), err
+	return append([]string{latest.key}, earlier...), err
 }
 
 // Role returns that of a member whose certificate is on record.
 func (f *Folder) Role(name string) (pki.Role, error) {
-	peer, _, err := f.certificate(name)
-	return peer.Role, err
+	latest, err := f.certificate(name)
+	return latest.Role, err
 }
 
-// certificate says who a member is, and names its latest key. It needs no private key.
-func (f *Folder) certificate(name string) (peer pki.Peer, key string, err error) {
-	return readCertificate(f.issuedFile(name))
+// issued is what a member's certificate says.
+type issued struct {
+	pki.Peer
+	key        string
+	generation pki.Generation
 }
 
-func readCertificate(path string) (peer pki.Peer, key string, err error) {
+// isRevoked leaves its authority aside, since a rotation renews the members that only that has shut out.
+func (c issued) isRevoked(revoked []string) bool {
+	return pki.Holder{Key: c.key, Generation: c.generation.ID()}.FallsWith(revoked)
+}
+
+// certificate reads a member's latest. It needs no private key.
+func (f *Folder) certificate(name string) (issued, error) { return readCertificate(f.issuedFile(name)) }
+
+func readCertificate(path string) (c issued, _ error) {
 	text, err := input.ReadFile(path, input.MaxFileBytes)
 	if err != nil {
-		return peer, "", err
+		return c, err
 	}
 	cert, err := pki.ParseCertificate(text)
 	if err == nil {
-		peer, err = pki.PeerOf(cert)
+		c.Peer, err = pki.PeerOf(cert)
 	}
 	if err != nil {
-		return peer, "", fault.BadInputf("not a member's certificate: %w", err).At(path, 0)
+		return c, fault.BadInputf("not a member's certificate: %w", err).At(path, 0)
 	}
-	return peer, pki.KeyID(cert), nil
+	c.key, c.generation = pki.KeyID(cert), pki.GenerationOf(cert)
+	return c, nil
+}
+
+// generation returns a member's first that is neither revoked nor before that of its latest certificate.
+// Every copy of the folder issues in that one, so no certificate is in a later one than the journal's list leads to.
+func (f *Folder) generation(name string, revoked []string) pki.Generation {
+	latest, _ := f.certificate(name) // A new member has none.
+	g := pki.Generation{Cluster: f.Cluster(), Name: name, Number: latest.generation.Number}
+	for slices.Contains(revoked, g.ID()) {
+		g.Number++
+	}
+	return g
+}
+
+// allKeysOf returns what shuts out a member's certificates, whichever copy of the folder issued them: the keys that are
+// on record, and then each generation up to the present one.
+func (f *Folder) allKeysOf(name string, revoked []string) ([]string, error) {
+	keys, err := f.keysOf(name)
+	g := f.generation(name, revoked)
+	for number := range g.Number + 1 {
+		g.Number = number
+		keys = append(keys, g.ID())
+	}
+	return keys, err
 }
 
 // fileNames lists a folder that may not exist, without the hidden drafts of interrupted writes.

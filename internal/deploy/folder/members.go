@@ -72,14 +72,9 @@ func (f *Folder) Members() ([]string, error) {
 
 // Admit returns a member whose certificate exists only in memory.
 func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
-	layout, err := f.Layout()
+	layout, hosts, err := f.hostsOf(peer.Name)
 	if err != nil {
 		return nil, err
-	}
-	var hosts []string
-	if node, ok := layout.Find(peer.Name); ok {
-		host, _, _ := net.SplitHostPort(node.Address)
-		hosts = append(hosts, host)
 	}
 	id, err := f.authority.Issue(peer, hosts...)
 	authority := f.Path("authority")
@@ -90,6 +85,16 @@ func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
 		return next
 	}
 	return &config.Member{Identity: id, Layout: layout, Home: f.Path("members", peer.Name), Reissue: reissue}, err
+}
+
+// hostsOf returns the layout, and the hosts in it that a member's certificate lists.
+func (f *Folder) hostsOf(name string) (layout config.Layout, hosts []string, err error) {
+	layout, err = f.Layout()
+	if node, ok := layout.Find(name); ok {
+		host, _, _ := net.SplitHostPort(node.Address)
+		hosts = append(hosts, host)
+	}
+	return layout, hosts, err
 }
 
 // Enroll issues a certificate to a new member, or to one that was revoked, and writes its cluster file.
@@ -106,11 +111,14 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 	_, revoked := f.Revoked(peer.Name)
 	if f.Enrolled(peer.Name) && !revoked {
 		return fault.BadInputf("%s is a member already", peer.Name).
-			WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
+			WithFix("use %s, or choose another name; for a new key, revoke it first", f.MemberFile(peer.Name))
 	}
-	if was, _, err := f.certificate(peer.Name); err == nil && !revoked && was.Role != peer.Role {
+	if was, err := f.certificate(peer.Name); err == nil && !revoked && was.Role != peer.Role {
 		return fault.BadInputf("%s is a member already, with the role %s", peer.Name, was.Role).
 			WithFix("revoke it first, or choose another name")
+	}
+	if keys, err := f.revokedKeys(); err == nil && f.has(revokingFile(f.generation(peer.Name, keys).ID())) {
+		return cutShort(peer.Name) // That revocation would shut the new key out.
 	}
 	return f.issue(peer)
 }
@@ -148,11 +156,11 @@ func (f *Folder) Enrolled(name string) bool {
 func issuingMark(name string) string { return filepath.Join("authority", ".issuing-"+name) }
 
 func (f *Folder) issue(peer pki.Peer) error {
-	member, err := f.Admit(peer)
+	layout, hosts, err := f.hostsOf(peer.Name)
 	if err != nil {
 		return err
 	}
-	if slices.Contains(member.Removed, peer.Name) {
+	if slices.Contains(layout.Removed, peer.Name) {
 		return fault.Refusedf("%s has been removed, and its name is never used again", peer.Name).
 			WithFix("add a new node with `rollcall cluster add`")
 	}
@@ -160,14 +168,19 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err != nil {
 		return err
 	}
-	member.Identity.Revoked.Add(revoked...)
 	if _, err := f.IssuedTo(); err != nil {
 		return err
 	}
+	id, err := f.authority.IssueIn(f.generation(peer.Name, revoked).Number, peer, hosts...)
+	if err != nil {
+		return err
+	}
+	id.Revoked.Add(revoked...)
+	member := &config.Member{Identity: id, Layout: layout, Home: f.Path("members", peer.Name)}
 	if err := atomicfile.Write(f.Path(issuingMark(peer.Name)), nil); err != nil {
 		return err
 	}
-	if err := f.noteIssued(peer.Name, member.Identity.CertificatePEM()); err != nil {
+	if err := f.noteIssued(peer.Name, id.CertificatePEM()); err != nil {
 		return err
 	}
 	if err := f.tell(f.Path("members", peer.Name), revoked); err != nil {

@@ -195,22 +195,18 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	if _, err := f.IssuedTo(); err != nil {
 		return nil, err
 	}
-	if !r.DryRun && !f.has(recoveringMark(layout.Era)) {
-		if err := f.NoteMissed(journal.KeysOf(ledger.Revocations())); err != nil {
-			return nil, err
-		}
-	}
-	for _, node := range layout.Replicas {
-		keys, _ := f.keysOf(node.Name) // One that has only run inside commands has none.
-		shutOut := &journal.ShutOut{Member: node.Name, Role: string(pki.Replica), Keys: keys}
-		commands = append(commands, journal.Command{ShutOut: shutOut})
-	}
 	revoked, err := f.revokedKeys()
 	if err != nil {
 		return nil, err
 	}
+	known := slices.Concat(revoked, journal.KeysOf(ledger.Revocations()))
+	for _, node := range layout.Replicas {
+		keys, _ := f.allKeysOf(node.Name, known) // One that has only run inside commands has none on record.
+		shutOut := &journal.ShutOut{Member: node.Name, Role: string(pki.Replica), Keys: keys}
+		commands = append(commands, journal.Command{ShutOut: shutOut})
+	}
 	for _, name := range layout.Removed { // A removal may have been cut short before its revocation.
-		keys, _ := f.keysOf(name)
+		keys, _ := f.allKeysOf(name, known)
 		revoked = append(revoked, keys...)
 	}
 	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
@@ -293,4 +289,18 @@ func (f *Folder) reissueReplicas(s state, revoked []string) error {
 		}
 	}
 	return f.publish(s)
+}
+
+// CheckEra refuses if the journal's roster comes from a recovery that the folder has missed.
+func (f *Folder) CheckEra(roster replica.Roster) error {
+	layout, err := f.Layout()
+	if err == nil && roster.RecoveredSince(layout.ReplicaIdentity(f.Cluster(), "")) {
+		return missedRecovery()
+	}
+	return err
+}
+
+func missedRecovery() error {
+	return fault.Refusedf("this folder has missed a recovery, so it knows neither the replicas' era nor their keys").
+		WithFix("use the folder that made that recovery; if it is lost, restore a backup into a new cluster")
 }

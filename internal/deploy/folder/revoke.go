@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/input"
@@ -12,22 +13,24 @@ import (
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
-// Revocation returns the command that shuts out every certificate that a member has had.
-// It leaves the cluster one operator, and a majority of its voters.
-func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
+// Revocation returns the command that shuts out every certificate that a member has had, given the keys that the
+// journal has revoked. It leaves the cluster one operator, and a majority of its voters.
+func (f *Folder) Revocation(name string, saved ...string) (journal.ShutOut, error) {
 	names, err := f.IssuedTo()
-	if err != nil {
+	revoked, listErr := f.revokedKeys()
+	if err := cmp.Or(err, listErr); err != nil {
 		return journal.ShutOut{}, err
 	}
 	if !slices.Contains(names, name) {
 		return journal.ShutOut{}, input.Unknown("member", name, names)
 	}
-	peer, _, err := f.certificate(name)
+	peer, err := f.certificate(name)
 	if err != nil {
 		return journal.ShutOut{}, err
 	}
 	revoke := journal.ShutOut{Member: name, Role: string(peer.Role)}
-	revoke.Keys, err = f.keysOf(name)
+	revoked = append(revoked, saved...)
+	revoke.Keys, err = f.allKeysOf(name, revoked)
 	if err != nil {
 		return revoke, err
 	}
@@ -37,11 +40,24 @@ func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
 		names = config.Names(layout.Voters())
 	}
 	for _, other := range names {
-		if theirs, key, err := f.certificate(other); err == nil && other != name && theirs.Role == peer.Role {
-			revoke.Others = append(revoke.Others, key)
+		theirs, err := f.certificate(other)
+		if err == nil && other != name && theirs.Role == peer.Role && !theirs.isRevoked(revoked) {
+			revoke.Others = append(revoke.Others, theirs.key)
 		}
 	}
 	return revoke, err
+}
+
+// Removal is Revocation for a node that has been removed, of which the folder need know nothing.
+func (f *Folder) Removal(name string, saved []string) (journal.ShutOut, error) {
+	issued, err := f.IssuedTo()
+	revoked, listErr := f.revokedKeys()
+	keys, unreadable := f.allKeysOf(name, append(revoked, saved...))
+	if !slices.Contains(issued, name) {
+		unreadable = nil
+	}
+	role, _, _ := strings.Cut(name, "-")
+	return journal.ShutOut{Member: name, Role: role, Keys: keys}, cmp.Or(err, listErr, unreadable)
 }
 
 func (f *Folder) revokedMark(name string) string { return f.Path("members", name, "revoked") }
@@ -117,8 +133,8 @@ func (f *Folder) Revoked(name string) (pki.Peer, bool) {
 	if _, err := f.IssuedTo(); err != nil {
 		return pki.Peer{}, false
 	}
-	peer, _, err := f.certificate(name)
-	return peer, err == nil
+	latest, err := f.certificate(name)
+	return latest.Peer, err == nil
 }
 
 // Remote reports whether the cluster's nodes run on other machines.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -14,6 +15,11 @@ import (
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
+// onRecord leaves the generations out.
+func onRecord(keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return strings.Contains(key, "#") })
+}
+
 func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
 	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"},
 		[]string{"127.0.0.1:4"}))
@@ -23,7 +29,7 @@ func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
 		t.Fatal(err)
 	}
 	revoke := must.Have(home.Revocation("replica-3"))
-	if !slices.Equal(revoke.Keys, []string{key(), before}) || len(revoke.Others) != 2 || revoke.Needed != 2 {
+	if !slices.Equal(onRecord(revoke.Keys), []string{key(), before}) || len(revoke.Others) != 2 || revoke.Needed != 2 {
 		t.Errorf("got %+v, want both its keys, and both other replicas needed", revoke)
 	}
 }
@@ -55,7 +61,7 @@ func TestAKeyCanBeRevokedOnceItsFolderIsHandedOut(t *testing.T) {
 		if err := os.RemoveAll(home.Path("members", "alice")); err != nil {
 			t.Fatal(err)
 		}
-		if revoke, err := home.Revocation("alice"); err != nil || !slices.Equal(revoke.Keys, keys) {
+		if revoke, err := home.Revocation("alice"); err != nil || !slices.Equal(onRecord(revoke.Keys), keys) {
 			t.Errorf("got %+v and %v, want the keys %q", revoke, err, keys)
 		}
 	}
@@ -70,7 +76,7 @@ func TestAFolderWithoutARecordOfCertificatesGoesByItsMembers(t *testing.T) {
 		t.Fatal(err)
 	}
 	key := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
-	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(keys, []string{key}) {
+	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(onRecord(keys), []string{key}) {
 		t.Errorf("got %q", keys)
 	}
 }
@@ -101,7 +107,7 @@ func TestAKeyInARenamedFolderIsRevokedWithItsMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	latest := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
-	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(keys, []string{latest, old}) {
+	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(onRecord(keys), []string{latest, old}) {
 		t.Errorf("got %q", keys)
 	}
 }
@@ -153,7 +159,8 @@ func TestARemovedNodeGetsNoKey(t *testing.T) {
 	must.Have(0, home.Rotate())
 	must.Have(0, home.MarkRevoked("replica-1", keys))
 	err := home.Enroll(pki.Peer{Name: "replica-1", Role: pki.Replica})
-	if now := must.Have(home.Revocation("replica-1")).Keys; fault.KindOf(err) != fault.Refused || !slices.Equal(now, keys) {
+	now := must.Have(home.Revocation("replica-1")).Keys
+	if fault.KindOf(err) != fault.Refused || !slices.Equal(onRecord(now), onRecord(keys)) {
 		t.Errorf("got %v, and %d keys after %d", err, len(now), len(keys))
 	}
 }

@@ -38,8 +38,8 @@ func (f *Folder) Rotate() error {
 		if f.holdsCurrent(name) { // A folder that was handed out is written anew.
 			continue
 		}
-		peer, _, unknown := f.certificate(name)
-		if err := cmp.Or(unknown, f.issue(peer)); err != nil {
+		latest, unknown := f.certificate(name)
+		if err := cmp.Or(unknown, f.issue(latest.Peer)); err != nil {
 			return err
 		}
 	}
@@ -82,9 +82,9 @@ func (f *Folder) Current() ([]string, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		_, key, _ := f.certificate(name)
+		latest, _ := f.certificate(name)
 		_, marked := f.Revoked(name)
-		return marked || slices.Contains(revoked, key) || slices.Contains(layout.Removed, name)
+		return marked || latest.isRevoked(revoked) || slices.Contains(layout.Removed, name)
 	}), nil
 }
 
@@ -92,11 +92,11 @@ func (f *Folder) Current() ([]string, error) {
 func (f *Folder) CheckCurrent(revoked, removed []string) error {
 	names, err := f.Current()
 	for _, name := range names {
-		switch _, key, _ := f.certificate(name); {
+		switch latest, _ := f.certificate(name); {
 		case slices.Contains(removed, name):
 			return fault.Refusedf("this folder does not know that %s is removed", name).
 				WithFix("first repeat `rollcall cluster remove` for it")
-		case slices.Contains(revoked, key):
+		case latest.isRevoked(revoked):
 			return fault.Refusedf("this folder does not know that %s is revoked", name).
 				WithFix("first repeat `rollcall cluster revoke` for it")
 		}
@@ -122,7 +122,7 @@ func revokingFile(key string) string { return filepath.Join("authority", revokin
 
 // Revoking sends a revocation. It notes that first, since the folder may never hear of the outcome.
 func (f *Folder) Revoking(revoke journal.ShutOut, send func() error) error {
-	mark := f.Path(revokingFile(revoke.Keys[0]))
+	mark := f.Path(revokingFile(revoke.Keys[len(revoke.Keys)-1])) // Of a member, that one is new even in a repeat.
 	if err := atomicfile.Write(mark, []byte(revoke.Member)); err != nil {
 		return err
 	}
@@ -138,13 +138,17 @@ func (f *Folder) checkHeard(revoked []string) error {
 	entries, err := os.ReadDir(f.Path("authority"))
 	for _, entry := range entries {
 		key, marked := strings.CutPrefix(entry.Name(), revokingMark)
-		if marked && len(key) == len(f.Authority()) && !slices.Contains(revoked, key) {
+		if marked && !slices.Contains(revoked, key) {
 			member, _ := os.ReadFile(f.Path("authority", entry.Name())) // It is only for the message.
-			return fault.Refusedf("the revocation of %s was cut short, and may have been saved", member).
-				WithFix("first repeat that `cluster revoke`, `remove` or `rotate --finish`")
+			return cutShort(string(member))
 		}
 	}
 	return err
+}
+
+func cutShort(member string) error {
+	return fault.Refusedf("the revocation of %s was cut short, and may have been saved", member).
+		WithFix("first repeat that `cluster revoke`, `remove` or `rotate --finish`")
 }
 
 // Retirement returns the command that shuts out the earlier authority, with all that it has issued.

@@ -219,6 +219,4 @@ func (t testimony) contradicts(other testimony) bool {
 	return t.Name == other.Name || t.lists(other.Holder) || other.lists(t.Holder)
 }
 
-func (t testimony) lists(holder pki.Holder) bool {
-	return slices.Contains(t.revoked, holder.Key) || slices.Contains(t.revoked, holder.Issuer)
-}
+func (t testimony) lists(holder pki.Holder) bool { return holder.FallsWith(t.revoked) }

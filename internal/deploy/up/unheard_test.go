@@ -2,7 +2,6 @@ package up_test
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 )
@@ -107,19 +106,21 @@ func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
 	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
 	copyAuthority(dir, backup)
 	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	start(t, "cluster", "issue", dir, "alice").expect(t, 0)
+	alice := copyMember(t, dir, "alice")
 	c.stop(syscall.SIGTERM)
 	copyAuthority(backup, dir)
 	startUp(t, dir).healthy(t)
 	expectMessage(t, 3, "alice is revoked", "cluster", "rotate", dir)
-	for range 2 { // The later copy may have given her a new key.
-		expectMessage(t, 4, "may have issued another", "cluster", "revoke", dir, "alice")
-	}
+	start(t, "runs", alice).expect(t, 0)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	expectRevoked(t, alice)
 	start(t, "cluster", "rotate", dir).expect(t, 0)
 	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
 	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
 }
 
-func TestAFolderThatMissedANewKeyDoesNotCallItsMemberRevoked(t *testing.T) {
+func TestAFolderThatMissedANewKeyRevokesThatToo(t *testing.T) {
 	t.Parallel()
 	dir, backup := t.TempDir(), t.TempDir()
 	c := startUp(t, dir, "--replicas=1", "--coordinators=1")
@@ -131,10 +132,24 @@ func TestAFolderThatMissedANewKeyDoesNotCallItsMemberRevoked(t *testing.T) {
 	c.stop(syscall.SIGTERM)
 	copyAuthority(backup, dir)
 	startUp(t, dir).healthy(t)
-	var wrong error
-	admitted := errors.New("she is said to be revoked, and her new key is admitted")
-	if start(t, "cluster", "revoke", dir, "alice").wait() == 0 && start(t, "runs", alice).wait() == 0 {
-		wrong = admitted
+	start(t, "runs", alice).expect(t, 0)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	expectRevoked(t, alice)
+	start(t, "cluster", "issue", dir, "alice").expect(t, 0)
+	start(t, "runs", copyMember(t, dir, "alice")).expect(t, 0)
+}
+
+func TestARemovalShutsOutANodeThatAnotherCopyAdded(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=1")
+	copyAuthority(dir, backup)
+	start(t, "cluster", "add", dir, "coordinator").expect(t, 0)
+	added := must.Have(config.Load(filepath.Join(dir, "members", "coordinator-2", "cluster.json"))).Identity.Holder()
+	c.stop(syscall.SIGTERM)
+	copyAuthority(backup, dir)
+	start(t, "cluster", "remove", dir, "coordinator-2").expect(t, 0)
+	if !added.FallsWith(must.Have(config.LoadRevoked(filepath.Join(dir, "authority")))) {
+		t.Error("its key is still valid")
 	}
-	known.Issue(t, wrong, admitted)
 }

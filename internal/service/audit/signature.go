@@ -37,8 +37,9 @@ func (t Trust) knows(authority *x509.Certificate, signature string) bool {
 		!slices.Contains(t.Revoked, pki.KeyID(latest)) && pki.Endorses(signature, latest, authority)
 }
 
-func (t Trust) disowns(key string, authority *x509.Certificate) bool {
-	return slices.Contains(t.Revoked, key) ||
+func (t Trust) disowns(signer, authority *x509.Certificate) bool {
+	key := pki.KeyID(signer)
+	return pki.Holder{Key: key, Generation: pki.GenerationOf(signer).ID()}.FallsWith(t.Revoked) ||
 		slices.Contains(t.Revoked, pki.KeyID(authority)) && !slices.Contains(t.Signers, key)
 }
 
@@ -84,6 +85,6 @@ func (r *Record) Verify(trust Trust) (*Signer, error) {
 	}
 	return &Signer{
 		Cluster: authority.Subject.CommonName, Name: peer.Name, Key: pki.KeyID(cert), SignedAt: statement.SignedAt,
-		Revoked: trust.disowns(pki.KeyID(cert), authority),
+		Revoked: trust.disowns(cert, authority),
 	}, nil
 }

@@ -19,11 +19,13 @@ func TestWhoseSignatureCounts(t *testing.T) {
 		return must.Have(a.Issue(pki.Peer{Name: "replica-1", Role: pki.Replica}))
 	}
 	replica, retired := issue(s.cluster), s.cluster.KeyID()
+	handedOut := must.Have(s.cluster.IssueIn(1, replica.Peer))
 	for name, c := range map[string]struct {
 		signer        *pki.Identity
 		revoked, want string
 	}{
 		"a revoked key":                           {replica, replica.KeyID(), "revoked"},
+		"a key of a revoked generation":           {handedOut, handedOut.Holder().Generation, "revoked"},
 		"a replica of a retired authority":        {replica, retired, "trusted"},
 		"another key of a retired authority":      {issue(s.cluster), retired, "revoked"},
 		"a replica of the next authority":         {issue(next), "", "trusted"},

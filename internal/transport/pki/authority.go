@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -164,14 +165,25 @@ func (a *Authority) Save(dir string) error {
 // Cluster returns the cluster's identity.
 func (a *Authority) Cluster() string { return a.pair.Leaf.Subject.CommonName }
 
-// Issue makes a certificate for peer. A node's certificate also lists loopback
+// Issue makes a certificate for peer that is not to be saved. A node's certificate also lists loopback
 // and the given hosts, for the sake of general clients such as curl.
 func (a *Authority) Issue(peer Peer, hosts ...string) (*Identity, error) {
+	return a.issue(peer, transient, hosts)
+}
+
+// IssueIn is Issue for a certificate that is handed out, in the [Generation] with that number.
+func (a *Authority) IssueIn(generation int, peer Peer, hosts ...string) (*Identity, error) {
+	return a.issue(peer, strconv.Itoa(generation), hosts)
+}
+
+func (a *Authority) issue(peer Peer, generation string, hosts []string) (*Identity, error) {
 	if err := peer.Validate(); err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
+		Subject: pkix.Name{
+			CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}, SerialNumber: generation,
+		},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

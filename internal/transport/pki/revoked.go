@@ -19,20 +19,31 @@ func KeyID(cert *x509.Certificate) string {
 // KeyID names the identity's own key.
 func (id *Identity) KeyID() string { return KeyID(id.current.Load().pair.Leaf) }
 
-// A Holder names the two keys on which a certificate rests. It falls with either.
+// A Holder names the two keys on which a certificate rests, and its [Generation]. It falls with any of them.
 //
 // That belongs to the certificate, and not to its key: any authority can certify anybody's key, also a retired one.
-type Holder struct{ Key, Issuer string }
+type Holder struct{ Key, Issuer, Generation string }
+
+// FallsWith reports whether a list of revoked keys shuts it out.
+func (h Holder) FallsWith(revoked []string) bool {
+	return h.falls(func(key string) bool { return slices.Contains(revoked, key) })
+}
+
+func (h Holder) falls(revoked func(string) bool) bool {
+	return slices.ContainsFunc([]string{h.Key, h.Issuer, h.Generation}, func(key string) bool {
+		return key != "" && revoked(key)
+	})
+}
 
 // Holder returns the identity's own.
 func (id *Identity) Holder() Holder {
 	c := id.current.Load()
-	return Holder{KeyID(c.pair.Leaf), KeyID(c.issuer)}
+	return Holder{KeyID(c.pair.Leaf), KeyID(c.issuer), GenerationOf(c.pair.Leaf).ID()}
 }
 
 // HolderOf returns that of a chain which the identity has accepted.
 func (id *Identity) HolderOf(chain []*x509.Certificate) Holder {
-	holder := Holder{Key: KeyID(chain[0])}
+	holder := Holder{Key: KeyID(chain[0]), Generation: GenerationOf(chain[0]).ID()}
 	if issuer := id.current.Load().issuerOf(chain); issuer != nil {
 		holder.Issuer = KeyID(issuer)
 	}
@@ -77,7 +88,9 @@ func (r *Revoked) Bars(holder Holder) bool {
 	return r.bars(holder)
 }
 
-func (r *Revoked) bars(holder Holder) bool { return r.keys[holder.Key] || r.keys[holder.Issuer] }
+func (r *Revoked) bars(holder Holder) bool {
+	return holder.falls(func(key string) bool { return r.keys[key] })
+}
 
 // Keys lists the keys that are shut out.
 func (r *Revoked) Keys() []string {
