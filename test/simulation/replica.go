@@ -35,6 +35,8 @@ type replicaNode struct {
 
 	// Until then its disk is full, it can send no large message, or it gets none.
 	fullUntil, narrowUntil, starvedUntil time.Duration
+	// Until crampedUntil, its disk takes only a vote or a small entry, as a real one does from its reserve.
+	crampedUntil time.Duration
 	// Until slowUntil, each write takes up to slowWrite.
 	slowUntil, slowWrite time.Duration
 	unsaved              bool // a write has begun, and has not reached the disk
@@ -193,6 +195,10 @@ func (d watchedDisk) Write(batch []disk.Record) error {
 	r := d.owner
 	if r.doomed && r.chance(50) {
 		return errPowerCut
+	}
+	large := len(batch) > 2 || len(batch) == 2 && len(batch[1].Value) > smallMessage
+	if r.now < r.crampedUntil && large {
+		return disk.ErrFull
 	}
 	if r.chance(3) {
 		r.images = append(r.images, d.Clone())

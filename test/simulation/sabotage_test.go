@@ -76,6 +76,18 @@ var bugs = []bug{
 		from: " || last.term > r.leader.term", to: "", script: "PollOfADeposedLeader", caughtAs: "among ABD",
 	},
 	{
+		name: "pledge nothing", file: "journal/replica/pledge.go",
+		from: "		c.pledged = asked\n", to: "", schedules: "TestCrampedDisks", caughtAs: "no progress",
+	},
+	{
+		name: "vote against a pledge", file: "journal/replica/startup.go",
+		from: " || c.breaksPledge(m)", to: "", script: "PledgeElectsNo", caughtAs: "violation",
+	},
+	{
+		name: "stand against a pledge", file: "journal/replica/election.go",
+		from: " && !c.owesPledge()", to: "", script: "StandsOnlyWithWhat", caughtAs: "violation",
+	},
+	{
 		name: "count a repeated result", file: "cluster/dispatch/round.go",
 		from:     "			r.doubles = append(r.doubles, double[R]{pc.shards, pc.result, result})\n",
 		to:       "			pc.result = pc.result.Join(result)\n",

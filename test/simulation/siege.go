@@ -65,26 +65,56 @@ func (r *replicaNode) fill(length time.Duration) {
 	r.schedule(length, func() { r.disk.Limit(math.MaxInt) })
 }
 
+// cramp fills a minority of the disks early in the storm. After it, any replicas restart once more, and then the weather
+// is calm.
+func (c *cluster) cramp() {
+	end := c.lasting(stormTime + siegeTime)
+	for _, i := range c.random.Perm(len(c.replicas))[:len(c.replicas)/2] {
+		r := c.replicas[i]
+		c.schedule(c.upTo(stormTime/2), func() {
+			c.note("cramped", "%s", r.name)
+			r.crampedUntil = end
+		})
+	}
+	c.schedule(stormTime+longestFault, func() {
+		c.weather = weather{}
+		for _, r := range c.replicas {
+			if c.chance(50) {
+				c.outage(r.process, true, c.span(time.Second))
+			}
+		}
+	})
+}
+
 // carries reports whether the path to a peer takes a message of that size.
 func (r *replicaNode) carries(m replica.Message, to *replicaNode) bool {
 	return r.now >= max(r.narrowUntil, to.starvedUntil) || len(m.Raft) <= smallMessage && m.Page == nil
 }
 
-// inTouch reports whether some replicas are a majority that is caught up, can write and hears each other.
+// inTouch reports whether some replicas hear each other, and are either a majority that is caught up and can write,
+// or else all voters, of whom a cramped minority has a journal that it cannot add to.
 func (c *cluster) inTouch(places uint) bool {
-	voters, count := c.roster().Names(replica.Voter), 0
+	voters, count, caughtUp, cramped := c.roster().Names(replica.Voter), 0, 0, 0
 	for _, r := range c.replicas {
 		if places>>r.place&1 == 0 {
 			continue
 		}
 		deaf := func(to *replicaNode) bool { return places>>to.place&1 != 0 && !r.reaches(to.process) }
-		if !r.up || !r.status.CaughtUp || !slices.Contains(voters, r.name) || slices.ContainsFunc(c.replicas, deaf) ||
+		if !r.up || !slices.Contains(voters, r.name) || slices.ContainsFunc(c.replicas, deaf) ||
 			c.now < max(r.pausedUntil, r.fullUntil, r.narrowUntil, r.starvedUntil) {
 			return false
 		}
 		count++
+		switch {
+		case c.now < r.crampedUntil && r.status.Applied == 0:
+			return false
+		case c.now < r.crampedUntil:
+			cramped++
+		case r.status.CaughtUp:
+			caughtUp++
+		}
 	}
-	return count == len(voters)/2+1
+	return count == len(voters)/2+1 && caughtUp == count || count == len(voters) && cramped > 0 && 2*cramped < count
 }
 
 // demandHeadway keeps writing through such majorities, and demands that none lasts for long without saving.

@@ -44,6 +44,9 @@ const Siege = 1 << 34
 // Distant is set in those in which the replicas are 80, 200 or 600 ms apart.
 const Distant = 1 << 35
 
+// Cramped is set in those in which a minority of disks have next to no room, through the storm and the siege after it.
+const Cramped = 1 << 36
+
 // Outcome describes one schedule.
 type Outcome struct {
 	// Violation is the first broken promise, or nil.
@@ -79,7 +82,10 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		c.replaceCutOff()
 	}
 	c.scheduleFault()
-	if seed&Siege != 0 {
+	if seed&Cramped != 0 {
+		c.cramp()
+	}
+	if seed&(Siege|Cramped) != 0 {
 		c.demandHeadway()
 	}
 	w.runUntil(stormTime, nil)

@@ -46,6 +46,11 @@ func TestSieges(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Siege|simulation.Changing, "beset", "headway")
 }
 
+func TestCrampedDisks(t *testing.T) {
+	testsize.Long(t)
+	playSchedules(t, *firstSeed|simulation.Cramped|simulation.Slips, "cramped", "headway")
+}
+
 func TestDistantReplicas(t *testing.T) {
 	testsize.Long(t)
 	playSchedules(t, *firstSeed|simulation.Distant)

@@ -78,6 +78,7 @@ type Core struct {
 	boot      uint64
 	caughtUp  bool
 	marked    uint64           // the index of this boot's last marker that was applied
+	pledged   point            // the latest entry that this boot has pledged
 	peers     []*peer          // the other voters and learners
 	met       map[uint64]*peer // those, and any other replica that has been heard of
 	changing  changing
@@ -359,6 +360,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 	default:
 		return fmt.Errorf("unexpected %s from %s", m.GetType(), p.name)
 	}
+	c.hearPledgeWord(p, m, envelope.tag().pledge)
 	return nil
 }
 
@@ -369,16 +371,16 @@ func (c *Core) step(m *raftpb.Message) {
 	}
 }
 
-func (c *Core) send(to *peer, m Message) { c.cfg.Send(c.addressed(to, m)) }
+func (c *Core) send(to *peer, m Message) { c.cfg.Send(c.addressed(to, m, 0)) }
 
-func (c *Core) addressed(to *peer, m Message) Message {
+func (c *Core) addressed(to *peer, m Message, pledge uint64) Message {
 	m.Group = c.group
 	m.From = c.cfg.Identity.Name
 	m.To = to.name
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
 	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
-	own.poll, own.room = c.pollWordFor(to), c.toldRoom()
+	own.poll, own.room, own.pledge = c.pollWordFor(to), c.toldRoom(), pledge
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}
@@ -450,7 +452,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	}
 	data, err := proto.Marshal(m)
 	c.stopOn(err)
-	envelope := c.addressed(to, Message{Raft: data, bulk: kind == raftpb.MsgApp})
+	envelope := c.addressed(to, Message{Raft: data, bulk: kind == raftpb.MsgApp}, c.pledgeWord(to, m))
 	if envelope.bulk && len(m.GetEntries()) > 0 {
 		envelope.entries = cargo{term: m.GetTerm(), after: m.GetIndex(), boot: to.boot}
 	}

@@ -96,7 +96,7 @@ func (c *Core) campaign() {
 	c.backOff()
 	if c.saving.restarting {
 		c.saving.standAgain = true
-	} else if c.mayLead(c.store.lineage()) && c.ticks >= c.headway.abstainUntil && c.enfranchise() {
+	} else if c.mayLead(c.store.lineage()) && !c.owesPledge() && c.ticks >= c.headway.abstainUntil && c.enfranchise() {
 		c.stopOn(c.raft.Campaign())
 	}
 }

@@ -181,3 +181,35 @@ func fillAndFree(t *testing.T, replicas, small, mebibytes, blobSize int) {
 		c.retry(func() error { return m.node().PutBlobs(t.Context(), blobs[i:i+1]) })
 	}
 }
+
+// While a replica is down, the full one is needed, and uses up all that it has held back.
+func TestReplicasRestartBesideAFullFileSystem(t *testing.T) {
+	testsize.Long(t)
+	for _, restarted := range [][]int{{1}, {2}, {0, 1, 2}} {
+		t.Run(fmt.Sprint(restarted), func(t *testing.T) {
+			t.Parallel()
+			dir, fill := diskOf(t, 5)
+			c := newCluster(t, "full", 3)
+			c.members[0].dir = dir
+			for i := range 3 {
+				c.start(i)
+			}
+			c.leader()
+			for some := range slices.Chunk(randomBlobs(80, 100<<10), 8) {
+				c.retry(func() error { return c.members[1].node().PutBlobs(t.Context(), some) })
+			}
+			fill()
+			for _, i := range restarted {
+				c.stop(i)
+			}
+			if other := c.members[3-restarted[len(restarted)-1]].node(); other != nil {
+				_, _ = other.Propose(t.Context(), []byte("step")) // It waits in vain.
+			}
+			for _, i := range restarted {
+				c.start(i)
+			}
+			c.propose(1, "step")
+			c.expect(2, []string{"step"})
+		})
+	}
+}

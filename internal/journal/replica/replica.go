@@ -188,13 +188,14 @@ type tag struct {
 	writeTicks uint64
 	poll       pollWord
 	room       uint64 // 1 more than its disk has, or 0 for plenty
+	pledge     uint64 // see pledgeWord
 }
 
 // numbers lists the fields as they travel. An earlier release reads the first four.
 func (t *tag) numbers() []*uint64 {
 	return []*uint64{
 		&t.history, &t.marked, &t.roster, &t.full, &t.writeTicks,
-		&t.poll.asks, &t.poll.answers, &t.poll.term, &t.poll.commit, &t.poll.roster, &t.room,
+		&t.poll.asks, &t.poll.answers, &t.poll.term, &t.poll.commit, &t.poll.roster, &t.room, &t.pledge,
 	}
 }
 

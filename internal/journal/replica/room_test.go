@@ -99,25 +99,3 @@ func TestAFollowerWithoutRoomTakesASmallCheckpointOnceItIsNeeded(t *testing.T) {
 		t.Error("no deletion is saved without B")
 	}
 }
-
-func TestARestartBesideAFullDiskStopsNoRead(t *testing.T) {
-	readsAfterARestart := func(free int) bool {
-		s := newScript(t, "ABC")
-		s.actors["C"].disk.Limit(free)
-		s.run("ABC")
-		s.upload("A", randomBlobs(20, 4<<10), "ABC")
-		s.restart("B")
-		s.run("ABC")
-		s.run("ABC")
-		return s.read("A", "ABC").ok && s.actors["B"].Status().CaughtUp
-	}
-	if !readsAfterARestart(1 << 20) {
-		t.Fatal("no read is answered although every disk has room")
-	}
-	stopped := errors.New("the restarted replica waits for one that cannot catch up")
-	var wrong error
-	if !readsAfterARestart(30 << 10) {
-		wrong = stopped
-	}
-	known.Issue(t, wrong, stopped)
-}

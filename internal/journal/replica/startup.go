@@ -17,8 +17,8 @@ import (
 //  2. A leader or candidate that sees a peer's boot ID change forgets what it has counted of that peer. It steps down,
 //     unless it leads a majority of caught-up replicas without the peer.
 //  3. A vote from or to a recovering replica counts only once every replica has granted it.
-//  4. Such an acknowledgement counts only for entries that are committed or that everybody holds,
-//     and such a heartbeat reply confirms no read.
+//  4. Such an acknowledgement counts only for entries that are committed, that are of an earlier term, or that
+//     everybody holds. Such a heartbeat reply confirms no read.
 //  5. A recovering candidate gets no vote in a term that the voter has already reached.
 //  6. A replica is caught up once it has applied a marker entry that holds its boot ID.
 //
@@ -37,6 +37,7 @@ type withheld struct {
 	acked   uint64 // the last entry that it says it holds
 	trusted uint64 // the last that it has said so of while it was not suspect
 	counted uint64 // the last entry that Raft has been told it holds
+	pledged uint64 // the last that it has pledged
 }
 
 func (c *Core) greetAll() {
@@ -119,14 +120,14 @@ func (c *Core) forgetProgress(p *peer) {
 	change(raftpb.ConfChangeRemoveNode, standIn)
 }
 
-// screen passes a vote request or a reply on to Raft, as far as points 3 to 5 and 10 allow.
+// screen passes a vote request or a reply on to Raft, as far as points 3 to 5, 10 and 26 allow.
 func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
 	suspect := senderRecovering || !c.caughtUp || !c.votesIn(c.store.roster)
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
 		p.standing.answered = c.ticks
 	}
 	switch kind := m.GetType(); {
-	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.log):
+	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && (!c.mayLead(p.log) || c.breaksPledge(m)):
 	case kind == raftpb.MsgPreVote:
 		c.consider(m)
 	case kind == raftpb.MsgVote:
@@ -219,13 +220,18 @@ func (c *Core) countWithheld(term uint64) {
 	}
 }
 
-// harmless is the last entry for which any acknowledgement may count.
+// harmless is the last entry for which any acknowledgement may count. Raft commits no entry of an earlier term by its
+// count, and sends a peer only a few pages past that.
 func (c *Core) harmless() uint64 {
-	everybody := c.store.lastIndex()
+	state := c.raft.BasicStatus()
+	everybody, earlier := c.store.lastIndex(), state.GetCommit()
 	for _, p := range c.electorate() {
-		everybody = min(everybody, p.withheld.acked)
+		everybody = min(everybody, max(p.withheld.acked, p.withheld.pledged))
+		if term, err := c.store.Term(p.withheld.acked); err == nil && term < state.GetTerm() {
+			earlier = max(earlier, p.withheld.acked)
+		}
 	}
-	return max(everybody, c.raft.BasicStatus().GetCommit())
+	return max(everybody, earlier)
 }
 
 func (c *Core) count(p *peer, index uint64) {

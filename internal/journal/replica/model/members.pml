@@ -8,6 +8,7 @@
  * Simplified, since startup.pml covers boots and slow messages:
  *  - An election is one step, in a term that is new to all. So is the commit of a leader's last entry.
  *  - Every replica that never voted is a learner already. A plain entry stands for its admission.
+ *  - With PLEDGES, all who lack that entry pledge it at once (../pledge.go), and forget that they have.
  *  - A candidate may or may not know that the last change in its log is committed.
  *  - A disk goes back to any part of its log. A removed replica runs on, and its disk may go back at any time.
  *  - A replica's folder keeps the last roster that it has applied. Where that is lost too, point 12 must tell it.
@@ -30,6 +31,9 @@
 #endif
 #ifndef RESTARTS
 #define RESTARTS 2
+#endif
+#ifndef PLEDGES
+#define PLEDGES false
 #endif
 
 /* Weaker rules */
@@ -157,6 +161,9 @@ inline holders(who) {
 
 inline commit(who) {
 	holders(who); quorum(who, leadsWith[who]);
+	told = some;
+	for (i : 0 .. MOST - 1) { told = told | (term[i] <= term[who] -> BIT(i) : 0) };
+	ok = ok || PLEDGES && MAJORITY(some, leadsWith[who]) && (told & everybody) == everybody;
 	if
 	:: ok ->
 		find(last[who], committed); assert(e == committed);

@@ -12,6 +12,7 @@
  *  - An append carries the leader's whole log. Logs are paths in a tree, so a log is named by its last entry.
  *  - Every entry is a marker for each recovering replica whose boot its leader knows.
  *  - With UNSAVED, what a replica knows may be ahead of what it has saved (../saving.go). A write saves all of it.
+ *  - With PLEDGES, a leader may ask anybody to pledge its last entry (../pledge.go), full or not.
  *  - Pre-votes and leases are left out. They only forbid steps.
  *  - All replicas start caught up, with empty logs. Any may lose its disk; replica 0 may get an old one.
  */
@@ -33,6 +34,9 @@
 #endif
 #ifndef UNSAVED
 #define UNSAVED 0
+#endif
+#ifndef PLEDGES
+#define PLEDGES 0
 #endif
 #ifndef SLOW
 #define SLOW 1
@@ -80,6 +84,13 @@
 #define NO_MARKER false
 #endif
 
+#ifndef PLEDGES_HOLD
+#define PLEDGES_HOLD false
+#endif
+#ifndef PLEDGE_IN_ANY_TERM
+#define PLEDGE_IN_ANY_TERM false
+#endif
+
 #ifndef ANSWER_UNSAVED
 #define ANSWER_UNSAVED false
 #endif
@@ -87,7 +98,7 @@
 #define COUNT_UNSAVED false
 #endif
 
-mtype = { Follower, Candidate, Leader, Vote, Grant, Append, Ack };
+mtype = { Follower, Candidate, Leader, Vote, Grant, Append, Ack, Ask, Pledge };
 
 typedef Entry {
 	byte parent, index, term;
@@ -104,6 +115,8 @@ typedef Replica {
 	bool bad;                   /* it has lost data and not caught up; the replica cannot see this */
 	byte granted, trusted;      /* a candidate's votes: all of them, and those that count alone */
 	byte acked[N], counted[N];  /* likewise, a leader's acknowledgements */
+	byte excused[N];            /* the index that each has pledged */
+	byte pledged;               /* the entry that this replica has */
 	byte commit                 /* the last entry that this leader has committed */
 }
 
@@ -122,7 +135,7 @@ byte entries, restarts, committed;
 
 #define m slow[SLOW]
 
-hidden byte i, k, e, many, all, peer;
+hidden byte i, k, e, many, all, hold, peer;
 
 /* Sets e to the entry at the given index in a log, or to the log's last entry if it is shorter. */
 inline find(log, at) {
@@ -152,12 +165,12 @@ inline compose(what, sender, receiver, log) {
 	m.kind = what; m.last = log; m.from = sender; m.to = peer;
 	m.fromBoot = r[m.from].boot; m.toBoot = r[m.from].knows[m.to];
 	m.term = r[m.from].disk.term; m.recovering = r[m.from].recovering;
-	waits = m.kind == Vote || m.kind != Append && !ANSWER_UNSAVED /* point 19 */
+	waits = m.kind == Vote || m.kind != Append && m.kind != Ask && !ANSWER_UNSAVED /* point 19 */
 }
 
 inline stepDown(who) {
 	r[who].role = Follower; r[who].granted = 0; r[who].trusted = 0; r[who].commit = 0;
-	for (k : 0 .. N - 1) { r[who].acked[k] = 0; r[who].counted[k] = 0 };
+	for (k : 0 .. N - 1) { r[who].acked[k] = 0; r[who].counted[k] = 0; r[who].excused[k] = 0 };
 	skip
 }
 
@@ -166,7 +179,7 @@ inline learn(who, other, itsBoot) {
 	if
 	:: r[who].knows[other] != itsBoot && !NO_FORGETTING ->
 		r[who].granted = r[who].granted & ~BIT(other); r[who].trusted = r[who].trusted & ~BIT(other);
-		r[who].acked[other] = 0; r[who].counted[other] = 0
+		r[who].acked[other] = 0; r[who].counted[other] = 0; r[who].excused[other] = 0
 	:: else
 	fi;
 	r[who].knows[other] = itsBoot
@@ -174,12 +187,12 @@ inline learn(who, other, itsBoot) {
 
 #define me       r[m.to]
 #define SUSPECT  (m.recovering || me.recovering)
-#define UP_TO_DATE (entry[m.last].term > entry[me.disk.last].term || \
-	entry[m.last].term == entry[me.disk.last].term && entry[m.last].index >= entry[me.disk.last].index)
+#define REACHES(x, y) (entry[x].term > entry[y].term || entry[x].term == entry[y].term && entry[x].index >= entry[y].index)
+#define UP_TO_DATE REACHES(m.last, me.disk.last)
 
 inline onVote() {
 	if
-	:: (me.disk.vote == NOBODY || me.disk.vote == m.from) && UP_TO_DATE ->
+	:: (me.disk.vote == NOBODY || me.disk.vote == m.from) && UP_TO_DATE && REACHES(m.last, me.pledged) ->
 		me.disk.vote = m.from;
 		compose(Grant, m.to, m.from, 0)
 	:: else -> erase(m)
@@ -228,22 +241,38 @@ inline commitEntry() {
 	skip
 }
 
-/* Point 4. */
+/* Point 26. */
+inline onAsk() {
+	stepDown(m.to);
+	me.pledged = (REACHES(me.pledged, m.last) -> me.pledged : m.last);
+	compose(Pledge, m.to, m.from, m.last)
+}
+
+/* Points 4 and 26. */
 inline onAck() {
 	k = entry[m.last].index;
-	me.acked[m.from] = (k > me.acked[m.from] -> k : me.acked[m.from]);
-	me.counted[m.from] = ((!SUSPECT || UNGATED_ACKS) && k > me.counted[m.from] -> k : me.counted[m.from]);
-	find(me.saved.last, k);
-	many = (e == m.last || COUNT_UNSAVED); all = many; /* point 19 */
-	for (i : 0 .. N - 1) { many = many + (me.counted[i] >= k); all = all + (me.acked[i] >= k) };
 	if
-	:: (many >= MAJORITY || all >= EVERYBODY) && entry[m.last].term == me.disk.term && k > entry[me.commit].index ->
+	:: m.kind == Pledge -> me.excused[m.from] = (k > me.excused[m.from] -> k : me.excused[m.from])
+	:: else ->
+		me.acked[m.from] = (k > me.acked[m.from] -> k : me.acked[m.from]);
+		me.counted[m.from] = ((!SUSPECT || UNGATED_ACKS) && k > me.counted[m.from] -> k : me.counted[m.from])
+	fi;
+	find(me.saved.last, k);
+	many = (e == m.last || COUNT_UNSAVED); all = many; hold = many; /* point 19 */
+	for (i : 0 .. N - 1) {
+		many = many + (me.counted[i] >= k); hold = hold + (me.acked[i] >= k);
+		all = all + (me.acked[i] >= k || me.excused[i] >= k)
+	};
+	if
+	:: (many >= MAJORITY || all >= EVERYBODY && (hold >= MAJORITY || PLEDGES_HOLD)) &&
+		entry[m.last].term == me.disk.term && k > entry[me.commit].index ->
 		commitEntry()
 	:: else
 	fi;
 	for (i : 0 .. N - 1) { /* What is committed needs no count, and forgetting it saves states. */
 		me.acked[i] = (me.acked[i] > entry[me.commit].index -> me.acked[i] : 0);
-		me.counted[i] = (me.counted[i] > entry[me.commit].index -> me.counted[i] : 0)
+		me.counted[i] = (me.counted[i] > entry[me.commit].index -> me.counted[i] : 0);
+		me.excused[i] = (me.excused[i] > entry[me.commit].index -> me.excused[i] : 0)
 	};
 	erase(m)
 }
@@ -265,7 +294,10 @@ inline receive() {
 			:: m.term == me.disk.term && m.kind == Vote -> onVote()
 			:: m.term == me.disk.term && m.kind == Grant && me.role == Candidate -> onGrant()
 			:: m.term == me.disk.term && m.kind == Append && me.role != Leader -> onAppend()
-			:: m.term == me.disk.term && m.kind == Ack && me.role == Leader -> onAck()
+			:: m.term == me.disk.term && m.kind == Ask && me.role != Leader -> onAsk()
+			:: m.term < me.disk.term && m.kind == Ask && PLEDGE_IN_ANY_TERM ->
+				k = m.term; compose(Pledge, m.to, m.from, m.last); m.term = k
+			:: m.term == me.disk.term && (m.kind == Ack || m.kind == Pledge) && me.role == Leader -> onAck()
 			:: else -> erase(m)
 			fi
 		fi
@@ -321,7 +353,7 @@ inline restart(who, wiped) {
 	restarts++;
 	copyDisk(r[who].disk, r[who].saved);
 	stepDown(who); unmark(who);
-	r[who].boot++; r[who].knows[who] = r[who].boot;
+	r[who].pledged = 0; r[who].boot++; r[who].knows[who] = r[who].boot;
 	r[who].recovering = r[who].recovering || SUSPECT_AFTER(wiped)
 }
 
@@ -368,6 +400,10 @@ inline catchAllUp(leader, other) {
 #define BAD    (r[0].bad + r[1].bad + r[2].bad + r[3].bad + r[4].bad)
 #endif
 #define LEAVES (m.kind != 0 && !waits)
+#define LAST(who)      entry[r[who].disk.last]
+#define HOLDS(who, x)  (x < N && r[who].acked[x % N] >= LAST(who).index)
+#define HOLDERS(who)   (1 + HOLDS(who, 0) + HOLDS(who, 1) + HOLDS(who, 2) + HOLDS(who, 3) + HOLDS(who, 4))
+#define MAY_ASK(who)   (LAST(who).term == r[who].disk.term && (HOLDERS(who) >= MAJORITY || PLEDGES_HOLD))
 #define MAY_DELAY (restarts < RESTARTS)
 #define MAY_GO_BAD(who) (restarts < RESTARTS && (r[who].bad || BAD < N - MAJORITY))
 
@@ -380,7 +416,7 @@ active proctype cluster() {
 	:: atomic {
 		ANY(a);
 		if
-		:: d_step { r[a].role != Leader && r[a].disk.term < TERMS -> campaign(a) }
+		:: d_step { r[a].role != Leader && r[a].disk.term < TERMS && REACHES(r[a].disk.last, r[a].pledged) -> campaign(a) }
 		:: d_step { r[a].role == Leader && entries + PROGRESS < ENTRIES -> appendEntry(a) }
 		:: d_step { r[a].commit != 0 && !r[a].recovering -> confirmRead(a) }
 		:: d_step { r[a].recovering -> catchUp(a) }
@@ -400,6 +436,7 @@ active proctype cluster() {
 			:: d_step { r[a].knows[b] != r[b].boot -> learn(a, b, r[b].boot) } /* a hello */
 			:: d_step { a != b && r[a].role == Candidate -> compose(Vote, a, b, r[a].disk.last) }
 			:: d_step { a != b && r[a].role == Leader -> compose(Append, a, b, r[a].disk.last) }
+			:: d_step { PLEDGES && a != b && r[a].role == Leader && MAY_ASK(a) -> save(a); compose(Ask, a, b, r[a].disk.last) }
 			:: else
 			fi
 		:: d_step { a < SLOW -> copy(m, slow[a]); erase(slow[a]) }
@@ -408,7 +445,7 @@ active proctype cluster() {
 		:: m.kind == 0 -> break
 		:: d_step { m.kind != 0 && waits -> save(m.from); waits = false }
 		:: d_step { LEAVES -> receive() }
-		:: d_step { m.kind == Grant || m.kind == Ack -> erase(m) }
+		:: d_step { m.kind == Grant || m.kind == Ack || m.kind == Pledge -> erase(m) }
 		:: d_step { LEAVES && SLOW > 0 && slow[0].kind == 0 && MAY_DELAY -> copy(slow[0], m); erase(m) }
 		:: d_step { LEAVES && SLOW > 1 && slow[SLOW / 2].kind == 0 && MAY_DELAY -> copy(slow[SLOW / 2], m); erase(m) }
 		od;

@@ -1,0 +1,114 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// overfilled returns a cluster in which some replicas have missed more than they can save.
+func overfilled(t *testing.T, all, small string) (s *script, drop string) {
+	s = newScript(t, all)
+	s.save("A", "first", all)
+	for _, name := range small {
+		s.actors[string(name)].disk.Limit(30 << 10)
+	}
+	s.run(all)
+	_, drop = s.upload("A", randomBlobs(20, 4<<10), all)
+	return s, drop
+}
+
+func TestARestartBesideAFullDiskStopsNoRead(t *testing.T) {
+	for seed := range uint64(12) {
+		all, small := []string{"ABC", "ABCDE"}[seed%2], []string{"C", "DE"}[seed%2]
+		s, drop := overfilled(t, all, small)
+		random, saved := rand.New(rand.NewPCG(seed, 0)), []string{"first"}
+		for range 3 {
+			restarted := slices.DeleteFunc(slices.Clone(s.members), func(string) bool { return random.IntN(2) == 0 })
+			for _, name := range restarted {
+				s.restart(name)
+			}
+			if len(restarted) > 0 && restarted[0] < small && random.IntN(3) == 0 {
+				s.boot(restarted[0], disk.NewMemory())
+			}
+			s.run(all)
+			s.run(all)
+			if !s.read("A", all).ok || !s.read("B", all).ok {
+				t.Fatalf("seed %d: after a restart of %s, no read is answered", seed, restarted)
+			}
+			saved = append(saved, strings.Repeat("x", len(saved)))
+			s.save("B", saved[len(saved)-1], all)
+		}
+		s.save("A", drop, all)
+		s.heal(saved...)
+	}
+}
+
+func TestARestartBesideAFullDiskGetsPastManyUncommittedEntries(t *testing.T) {
+	s, _ := overfilled(t, "ABC", "C")
+	s.upload("A", randomBlobs(60, 300), "A")
+	s.restart("A")
+	s.restart("B")
+	s.run("ABC")
+	s.run("ABC")
+	s.save("B", "step", "ABC")
+}
+
+func TestARestartBesideAFullDiskWaitsForItsPledge(t *testing.T) {
+	s, _ := overfilled(t, "ABC", "C")
+	s.restart("B")
+	s.run("AB")
+	if s.actors["B"].Status().CaughtUp {
+		t.Error("violation: B has caught up without a word from C")
+	}
+}
+
+// replacedBesideAFullDisk returns the earlier B, which has missed the step that A and its replacement have saved.
+func replacedBesideAFullDisk(t *testing.T) (s *script, earlier *actor) {
+	s, _ = overfilled(t, "ABC", "C")
+	earlier = s.actors["B"]
+	s.boot("B", disk.NewMemory())
+	s.run("ABC")
+	s.run("ABC")
+	s.save("A", "step", "ABC")
+	return s, earlier
+}
+
+func TestAPledgeElectsNoReplicaThatWasReplaced(t *testing.T) {
+	s, earlier := replacedBesideAFullDisk(t)
+	s.actors["B"] = earlier
+	s.actors["C"].disk.Limit(1 << 20)
+	s.run("BC")
+	if s.elect("B", "BC") {
+		t.Error("violation: the earlier B leads without the step")
+	}
+}
+
+func TestAReplicaStandsOnlyWithWhatItHasPledged(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.save("A", "first", "ABC")
+	earlier := s.actors["B"]
+	s.actors["C"].disk.Limit(2 << 10)
+	s.propose("A", strings.Repeat("x", 4<<10), "AC") // The earlier B is as far behind as C.
+	s.boot("B", disk.NewMemory())
+	s.run("ABC")
+	s.run("ABC")
+	s.save("A", "step", "ABC")
+	s.actors["B"] = earlier
+	s.actors["C"].disk.Limit(1 << 20)
+	s.run("BC")
+	if s.elect("C", "BC") {
+		t.Error("violation: C leads without the step")
+	}
+}
+
+func TestAReplicaThatHasPledgedStillMakesUpAMajority(t *testing.T) {
+	s, _ := replacedBesideAFullDisk(t)
+	s.actors["C"].disk.Limit(1 << 20)
+	s.run("BC")
+	s.save("C", "another", "BC")
+	s.heal("first", "step", "another")
+}
