@@ -36,7 +36,7 @@ const lostOrForked = "promise 1|stale read|panic"
 
 var bugs = []bug{
 	{
-		name: "acknowledge before a majority", file: "journal/replica/core.go",
+		name: "acknowledge before a majority", file: "journal/replica/flush.go",
 		from: "			c.lineUp(m, ready.MustSync)",
 		to: `			c.lineUp(m, ready.MustSync)
 			for _, e := range ready.Entries {
@@ -53,7 +53,7 @@ var bugs = []bug{
 		caughtAs: "promise 1: a command took effect when only",
 	},
 	{
-		name: "acknowledge entries that are not saved yet", file: "journal/replica/core.go",
+		name: "acknowledge entries that are not saved yet", file: "journal/replica/messages.go",
 		from: " || kind == raftpb.MsgAppResp {", to: " {",
 		caughtAs: "promise 1: a command took effect when only",
 	},
@@ -284,7 +284,7 @@ var bugs = []bug{
 		script: "DoNotReviveTheOldCluster", caughtAs: "a second history",
 	},
 	{
-		name: "learn of a change only from a leader", file: "journal/replica/core.go",
+		name: "learn of a change only from a leader", file: "journal/replica/messages.go",
 		from: "c.learnCommit(theirs.rosters.at)", to: "",
 		script: "DoesNotWaitForARemovedReplica", caughtAs: "wait for E",
 	},
@@ -375,7 +375,7 @@ var bugs = []bug{
 		script: "WhileItsLeaderEncodes", caughtAs: "C has the voters AB",
 	},
 	{
-		name: "apply entries while a checkpoint is encoded", file: "journal/replica/core.go",
+		name: "apply entries while a checkpoint is encoded", file: "journal/replica/flush.go",
 		from: "if c.saving.encoding {", to: "if false {",
 		script: "DuringACheckpointOutlast", caughtAs: "A holds",
 	},

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -147,7 +148,8 @@ func TestNoReplicaStartsEmptyWhereARestoreWasKilled(t *testing.T) {
 
 func TestABackupThatTheDiskFailsToReadIsNotTakenForDamaged(t *testing.T) {
 	failing := iotest.ErrReader(&os.PathError{Op: "read", Path: "backup", Err: syscall.EIO})
-	if _, err := replica.ReadBackup(failing, &list{}); err == nil || errors.Is(err, replica.ErrNoBackup) {
+	_, err := replica.ReadBackup(failing, &list{})
+	if !errors.Is(err, syscall.EIO) || strings.Contains(err.Error(), "undamaged") {
 		t.Errorf("got %v", err)
 	}
 }

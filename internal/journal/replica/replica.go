@@ -42,8 +42,6 @@ var (
 			WithFix("put one of those disks back, or go on with `rollcall cluster recover`")
 	// ErrLost means that the journal has begun, and that no replica has it.
 	ErrLost = errors.New("the journal has begun, but its replicas have lost their disks")
-	// ErrNoBackup means that a file is no backup of any release, or too damaged for its records to be read.
-	ErrNoBackup = errors.New("this is not a whole, undamaged journal backup")
 	// ErrIncomplete means that a replica lacks a blob that its state names.
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )

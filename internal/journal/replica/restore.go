@@ -176,5 +176,5 @@ func badBackup(cause error) error {
 	if _, fromSystem := errors.AsType[*fs.PathError](cause); fromSystem {
 		return fault.BadInputf("the backup cannot be read: %w", cause)
 	}
-	return fault.BadInputf("%w: %w", ErrNoBackup, cause)
+	return fault.BadInputf("this is not a whole, undamaged journal backup: %w", cause)
 }
