@@ -46,4 +46,4 @@ Go's build cache grew to 72 GB in 90 minutes of work in seven checkouts, and fil
 
 **Another.** `internal/deploy/node` failed twice under the race detector in the first stage, at a load of 400: three new replicas gave no answer for 30 s. With eight such processes to a core, their handshakes missed their deadlines for 20 s, and all sixteen then founded their journals. `TestAnUploadGetsThroughASlowLink` then failed there in the same way. So the nodes and the replica have a short last stage for the detector, with their limits unchanged. The fault test now comes first, since it leaves cores to the two scripts in the background, which have the lowest priority.
 
-**The result.** A whole run took 23 minutes, with a warm build cache: 7 for the fault test, 9 for the second stage and 6 for the last. It failed in the last, where two of the 24 clusters of `TestFullDisksRefuseWritesAndNothingElse` refused an upload after three minutes. They ran all at once under the detector, which spent 3,000 s in the kernel. A silent replica lends no room, which would explain the refusals, but that was not traced. Three now run at a time.
+**The result.** A whole run took 23 minutes, with a warm build cache: 7 for the fault test, 9 for the second stage and 6 for the last. It failed in the last, where two of the 24 clusters of `TestFullDisksRefuseWritesAndNothingElse` refused an upload after three minutes. They ran all at once under the detector, which spent 3,000 s in the kernel. [A silent replica passed for a full one](bugs/silent-replica-passed-for-full.md), which is fixed. Three run at a time all the same.

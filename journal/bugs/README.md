@@ -549,7 +549,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [replica-started-slowly-after-a-power-cut](replica-started-slowly-after-a-power-cut.md) | A replica started slowly after a power cut |
 | [respelled-id-lost-its-facts](respelled-id-lost-its-facts.md) | A new population lost the facts of an id in another spelling |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
-| [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | A restart beside a full disk stops the journal |
+| [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | A restart beside a full disk stopped the journal |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
 | [restart-would-bring-a-stolen-key-back](restart-would-bring-a-stolen-key-back.md) | A restart would bring a stolen key back, and nobody was exposed |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
@@ -648,6 +648,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signed-files-of-dig-and-knot](signed-files-of-dig-and-knot.md) | `check --against` misread what dig and Knot write |
 | [signer-passed-for-built-in-key](signer-passed-for-built-in-key.md) | The plan's first signer passed for a built-in key |
 | [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
+| [silent-replica-passed-for-full](silent-replica-passed-for-full.md) | A silent replica passed for a full one |
 | [sites-that-showed-the-step-were-not-compared](sites-that-showed-the-step-were-not-compared.md) | Sites that showed the next step were not held to each other |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slipped-promise-held-from-first-date](slipped-promise-held-from-first-date.md) | A promise that had slipped still held from its first date |

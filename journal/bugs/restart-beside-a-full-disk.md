@@ -1,11 +1,28 @@
-# A restart beside a full disk stops the journal
+# A restart beside a full disk stopped the journal
 
-**Not fixed, and no fix has been tried.** 42831560 has it too.
+42831560 has it too.
 
 **Found by** a tester of [the fix for full disks](full-disk-stopped-the-journal.md), on real processes.
 
-**How it shows.** An upload overfills one of three volumes, and the other two save it. One of those is restarted, and stays "catching up". Reads, backups and deletions exit 4 until the small volume grows.
+**How it showed.** An upload overfills one of three volumes, and the other two save it. One of those is restarted, and stays "catching up". Reads, backups and deletions exit 4 until the small volume grows.
 
 **Cause.** A bare majority's room admits a write, so the third replica falls behind by more than it can save. A restarted replica counts only after the others have saved a marker, which the full one cannot do.
 
-**Test.** `TestARestartBesideAFullDiskStopsNoRead`, which is marked as expected to fail.
+**Fix.** The full replica *pledges* the marker: it saves the leader's term, and until it restarts it takes part in electing no log that lacks the entry. A recovering replica's acknowledgement counts once a majority holds the entry and all others have pledged it. That also serves a cold start. It is point 26 of [the protocol's notes](../../internal/journal/replica/README.md#room).
+
+| Other ways | Why not |
+|---|---|
+| Admit writes only by the smallest disk | One small disk would refuse all writes, and other files can fill it anyway. |
+| The full one only confirms the leader, as for a read | A replaced replica that still runs then makes up a majority with it, and forks. `twins.pml` shows that, with `BROKEN_PLEDGES`. |
+| It confirms, and counts as recovering from then on | Once it has room again, it could not stand in for a replica that has died meanwhile. This was modelled first, and dropped before those searches ended. |
+| Pledges of a majority, and not of all | Of five, a silent candidate may hold a vote that the restarted one has forgotten. Two holders then lose their disks, the pledger restarts, and all elect a log without the entry. This was argued, and not modelled. |
+
+**Checked first in the models,** with `PLEDGES`. `check.sh` now uses that for twins, for changes of members and for unsaved writes. With three replicas, two terms and two restarts there are 22 million states, with and without the check of progress, and with one restart and a slow message 19 million. None is wrong. A pledge by a replica that has seen a later term is.
+
+**A wrong guess.** Pledges of the leader's own term seemed enough. But Raft sends a peer only a few pages past what it has counted, so a recovering replica never got through a long run of earlier, uncommitted entries. One of 500 schedules of `TestCrampedDisks` showed that. Such entries now always count, since Raft commits none of them by their count.
+
+**Tests.** `TestARestartBesideAFullDiskStopsNoRead` draws restarts and empty disks among three and five replicas. `TestReplicasRestartBesideAFullFileSystem` has real files. `TestCrampedDisks` keeps a minority full through the simulation's storm, and passed 1,000 schedules. Three deliberate bugs are caught. On real processes with a volume of 16 MB, `runs` answered 0.1 to 3.2 s after a restart of one, two or all replicas.
+
+**Cost.** A heartbeat to a full replica, and its reply, may have a few more bytes.
+
+**Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal. The leader and the full replica must run this release, and that one must have applied an entry and be able to save a vote. If it alone has the longest log, it must also be able to save an empty entry.

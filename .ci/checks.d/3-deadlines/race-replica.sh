@@ -4,7 +4,7 @@ set -euo pipefail
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-# Two dozen clusters at once spend their time in the kernel, and their replicas fall silent. Hence -test.parallel.
+# Two dozen clusters at once spend their time in the kernel. Hence -test.parallel.
 cd internal/journal/replica
 go test -race -c -o "$scratch/test"
 "$scratch/test" -test.list '^(Test|Fuzz|Example)' | split --number r/4 - "$scratch/part-"

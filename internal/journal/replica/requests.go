@@ -306,8 +306,11 @@ func (c *Core) unavailable() error {
 		return fault.Unavailablef("journal replica %s", c.peers[foreign].foreign).WithFix(foreignFix)
 	case c.diskFull:
 		return fault.Unavailablef("journal replica %s cannot write: %w", name, disk.ErrFull).WithFix("free some space")
-	case !c.mostHaveRoom(1):
+	case c.mostAreFull(1):
 		return fault.Unavailablef("journal replica %s cannot write: %w", name, errMostFull).WithFix("free some space")
+	case !c.mostHaveRoom(1):
+		return fault.Unavailablef("journal replica %s has no quorum: of the others, some are silent and some full", name).
+			WithFix("start those that are down, or free some space")
 	case !c.caughtUp:
 		return fault.Unavailablef("journal replica %s has not caught up since it started", name).
 			WithFix("it needs a majority of the replicas that have, or else every replica running")

@@ -22,7 +22,7 @@ import (
 // plenty is the room from which a replica no longer tells its peers how much it has.
 const plenty = 1 << 30
 
-var errMostFull = fmt.Errorf("on too many of the replicas that answer, %w", disk.ErrFull)
+var errMostFull = fmt.Errorf("on too many of the replicas, %w", disk.ErrFull)
 
 // space is what a replica knows of the room on its disk.
 type space struct {
@@ -84,7 +84,14 @@ func (c *Core) needsRoom(e entry) bool {
 }
 
 // mostHaveRoom reports whether a majority of the voters has. If any lacks it, those that are silent do not count.
-func (c *Core) mostHaveRoom(size int) bool {
+func (c *Core) mostHaveRoom(size int) bool { return c.mostHaveRoomOf(c.hears, size) }
+
+// mostAreFull reports whether no majority would have room, even if the silent ones answered.
+func (c *Core) mostAreFull(size int) bool {
+	return !c.mostHaveRoomOf(func(*peer) bool { return true }, size)
+}
+
+func (c *Core) mostHaveRoomOf(present func(*peer) bool, size int) bool {
 	voters := c.store.roster.Names(Voter)
 	roomy, all := 0, c.room >= size
 	if all && c.votesIn(c.store.roster) {
@@ -93,7 +100,7 @@ func (c *Core) mostHaveRoom(size int) bool {
 	for _, p := range c.others(voters) {
 		if plenty-p.lacking < size {
 			all = false
-		} else if c.hears(p) {
+		} else if present(p) {
 			roomy++
 		}
 	}
@@ -105,12 +112,13 @@ func (c *Core) hears(p *peer) bool {
 	return p.boot != 0 && c.ticks-p.heard < 2*(greetingTicks+c.tripTicks())
 }
 
-// checkRoom refuses a proposal that would not fit even if nothing else were under way.
+// checkRoom refuses a proposal that would not fit even if nothing else were under way. One that lacks only a
+// silent replica's room waits, as it would for any other quorum.
 func (c *Core) checkRoom(kind entryKind, body []byte) error {
 	size := len(body) + entryOverhead
 	c.lookForRoom(size)
 	switch {
-	case !c.cramped && c.mostHaveRoom(size), !c.needsRoom(entry{kind: kind, body: body}):
+	case !c.cramped && !c.mostAreFull(size), !c.needsRoom(entry{kind: kind, body: body}):
 		return nil
 	case c.cramped:
 		return c.refusal(disk.ErrFull)

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"crypto/sha256"
 	"errors"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/known"
@@ -53,6 +54,26 @@ func TestAReplicaThatIsDownLendsNoRoom(t *testing.T) {
 	s.run("AB")
 	_, drop := s.upload("A", randomBlobs(20, 4<<10), "AB")
 	s.save("A", drop, "AB")
+}
+
+func TestASilentReplicaIsNotTakenForAFullOne(t *testing.T) {
+	for _, c := range []struct{ all, small, silent, asked string }{
+		{"ABC", "C", "B", "A"}, {"ABCDE", "E", "CD", "B"}, {"ABCDE", "DE", "C", "B"},
+	} {
+		s := newScript(t, c.all)
+		for _, name := range c.small {
+			s.actors[string(name)].disk.Limit(0)
+		}
+		s.run(c.all)
+		s.hold = func(m replica.Message) bool { return m.To == c.asked && strings.Contains(c.silent, m.From) }
+		s.pass(45, c.all, c.all)
+		a := s.propose(c.asked, "step", c.all)
+		s.hold = nil
+		s.run(c.all)
+		if !a.ok {
+			t.Errorf("%+v: got %v", c, a.err)
+		}
+	}
 }
 
 // catchesUpAfterADeletion fills C's disk, has it miss so many further blobs, and then deletes the first ones.
