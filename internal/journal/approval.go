@@ -160,7 +160,8 @@ func (l *Ledger) voidApprovalsBy(keys []string, c Command) {
 	retired := c.ShutOut.Role == RoleOfAuthority && len(keys) > 0 // Any key may have hung on that one.
 	byName := c.Format >= formatGenerations && len(keys) > 0
 	l.voidApprovalsUnless(func(e Entry) bool {
-		return !slices.Contains(keys, e.Key) && !retired && (!byName || e.Actor != c.ShutOut.Member)
+		own := slices.Contains(keys, e.Key) || byName && e.Actor == c.ShutOut.Member
+		return !own && !retired
 	}, c)
 }
 

@@ -80,7 +80,7 @@ var processBugs = []struct {
 	{inChange, bug{name: "trust an authority after its overlap", caughtAs: "old authority is not shut out"}},
 	{inChange, bug{
 		name: "keep an approval across a rotation", file: "journal/approval.go",
-		from: " && !retired }", to: " || retired }", caughtAs: "step of .* must be refused",
+		from: " && !retired\n", to: " || retired\n", caughtAs: "step of .* must be refused",
 	}},
 	{inChange, bug{name: "take anybody's endorsement", caughtAs: "endorsement is taken"}},
 	{"-run MayHaveBeenPromoted", bug{

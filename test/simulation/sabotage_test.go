@@ -336,7 +336,7 @@ var bugs = []bug{
 	},
 	{
 		name: "trust an authority after its overlap", file: "transport/pki/revoked.go",
-		from: " || r.keys[holder.Issuer]", to: "",
+		from: " h.Issuer,", to: "",
 		unit: "AcrossRotations", caughtAs: "once it is revoked",
 	},
 	{

@@ -65,8 +65,7 @@ func (r *replicaNode) fill(length time.Duration) {
 	r.schedule(length, func() { r.disk.Limit(math.MaxInt) })
 }
 
-// cramp fills a minority of the disks early in the storm. After it, any replicas restart once more, and then the weather
-// is calm.
+// cramp fills a minority of the disks early in the storm. After it, any replicas restart once more.
 func (c *cluster) cramp() {
 	end := c.lasting(stormTime + siegeTime)
 	for _, i := range c.random.Perm(len(c.replicas))[:len(c.replicas)/2] {
@@ -94,7 +93,8 @@ func (r *replicaNode) carries(m replica.Message, to *replicaNode) bool {
 // inTouch reports whether some replicas hear each other, and are either a majority that is caught up and can write,
 // or else all voters, of whom a cramped minority has a journal that it cannot add to.
 func (c *cluster) inTouch(places uint) bool {
-	voters, count, caughtUp, cramped := c.roster().Names(replica.Voter), 0, 0, 0
+	voters := c.roster().Names(replica.Voter)
+	var count, caughtUp, cramped int
 	for _, r := range c.replicas {
 		if places>>r.place&1 == 0 {
 			continue

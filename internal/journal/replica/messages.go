@@ -147,7 +147,8 @@ func (c *Core) addressed(to *peer, m Message, pledge uint64) Message {
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
 	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
-	own.poll, own.room, own.pledge = c.pollWordFor(to), c.toldRoom(), pledge
+	own.poll, own.room = c.pollWordFor(to), c.toldRoom()
+	own.pledge = pledge
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}

@@ -309,7 +309,7 @@ func (c *Core) unavailable() error {
 	case c.mostAreFull(1):
 		return fault.Unavailablef("journal replica %s cannot write: %w", name, errMostFull).WithFix("free some space")
 	case !c.mostHaveRoom(1):
-		return fault.Unavailablef("journal replica %s has no quorum: of the others, some are silent and some full", name).
+		return fault.Unavailablef("journal replica %s has no quorum, since replicas are silent or full", name).
 			WithFix("start those that are down, or free some space")
 	case !c.caughtUp:
 		return fault.Unavailablef("journal replica %s has not caught up since it started", name).
