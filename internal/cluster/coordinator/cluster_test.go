@@ -47,6 +47,8 @@ type cluster struct {
 	// threads and log are theirs too.
 	threads int
 	log     func(node string) *slog.Logger
+	// stolen holds the share that the hosts of some nodes take, by name.
+	stolen map[string]float64
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -133,7 +135,7 @@ func (c *cluster) startCoordinator(name string) {
 		log = c.log(name)
 	}
 	n.Coordinator = must(coordinator.New(coordinator.Config{
-		Threads: c.threads, Log: log,
+		Threads: c.threads, Log: log, Stolen: func() float64 { return c.stolen[name] },
 		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics, Memory: c.guard,
 		Peers: slices.DeleteFunc(slices.Clone(c.names), func(peer string) bool { return peer == name }),
 		Dial:  c.dialer((*coordinator.Coordinator).ServePeer),
@@ -152,7 +154,7 @@ func (c *cluster) startWorkerAs(name string, config worker.Config) {
 func (c *cluster) startWorkerBy(name string, config worker.Config, dial link.Dialer) {
 	n := &node{metrics: prometheus.NewRegistry()}
 	config.Dir, config.Metrics = filepath.Join(c.dir, name), n.metrics
-	config.Threads = 1
+	config.Threads, config.Stolen = 1, func() float64 { return c.stolen[name] }
 	w := must(worker.New(config))(c.t)
 	c.start(name, n, func(ctx context.Context) error {
 		defer w.Close()

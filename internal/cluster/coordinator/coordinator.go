@@ -47,6 +47,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Threads is how many it has for conducting. Without any, it leaves that to the workers.
 	Threads int
+	// Stolen, unless nil, returns that of its link.Node.
+	Stolen func() float64
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
 	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is waiting.

@@ -26,10 +26,11 @@ func (c *Coordinator) newPodium() podium {
 	node := c.node
 	node.Instance, node.Coordinator = rand.Text(), node.Name
 	node.Threads, node.Memory = c.config.Threads, memory.Budget()
+	config := worker.Config{Log: c.log, Memory: c.config.Memory, Stolen: c.config.Stolen}
 	near, far := link.Pipe()
 	near.AnswerCalls(c.answerWorker)
 	return podium{
-		Podium: worker.NewPodium(node, c.jobs, c.config.Memory, c.log),
+		Podium: worker.NewPodium(node, c.jobs, config),
 		member: &member{link: near, heard: context.Background()}, far: far,
 	}
 }
@@ -75,16 +76,17 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 	if p.workersOnly || p.failures > 0 {
 		return nil
 	}
+	theft := c.usualTheft()
 	for m, node := range c.livePodiums {
-		podium := candidate{Node: *node, rank: 1, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
-		podium.plays = len(node.Conducts)
+		podium := candidate{Node: *node, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
+		podium.plays, podium.rank = len(node.Conducts), theft.ofPodium(node.Stolen)
 		for _, other := range c.plays {
 			if other.conductor == node.Instance && !slices.Contains(node.Conducts, other.key) {
 				podium.plays++
 			}
 		}
 		if !m.peer {
-			podium.rank = leadersPart
+			podium.rank *= leadersPart
 		}
 		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
 			all = append(all, podium)

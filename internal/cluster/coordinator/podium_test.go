@@ -191,6 +191,28 @@ func TestAWorkerHandsAGrownCrewToAStrongCoordinator(t *testing.T) {
 	})
 }
 
+// Whichever coordinator leads, the play keeps off the crowded hosts.
+func TestAPlayAvoidsMachinesWhoseTimeIsStolen(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	for crowded := range 2 {
+		inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
+			c.stolen = map[string]float64{c.names[crowded]: 0.5, "worker-3": 0.4, "worker-7": 0.25}
+			bill := c.strengthen(c.names...)
+			workers := c.startCrew(10, &tripwire{trip: func() {}})
+			c.submit("storm", p, pop, 1)
+			c.finish("storm")
+			for _, name := range workers {
+				if hired := c.metric(name, "worker_shards_total", "play") > 0; hired != (c.stolen[name] == 0) {
+					t.Errorf("%s had a troupe: %t", name, hired)
+				}
+			}
+			if got := bill.list(); !slices.Equal(got, []string{c.names[1-crowded]}) {
+				t.Errorf("%q conducted, while %s was crowded", got, c.names[crowded])
+			}
+		})
+	}
+}
+
 // The ballast stands for what the play takes in the coordinator, which is also the leader.
 func TestACoordinatorThatIsShortOfMemoryLeavesThePlayToAWorker(t *testing.T) {
 	const room = 512 << 20

@@ -41,6 +41,7 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		return brief
 	}
 	candidates, wanted := c.candidates(p), c.threadsWanted(p)
+	putUpWithStalls(candidates, wanted)
 	begun := p.conductor != ""
 	threads, lack := 0, int64(p.shards)*bytesPerShard
 	for _, w := range candidates {
@@ -62,7 +63,7 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	}
 	for _, w := range candidates {
 		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
-		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed
+		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed && !w.stalls
 		quickens := threads+w.Threads/2 < wanted && (useful && (w.plays == 0 || !begun) || p.failures > 0)
 		switch {
 		case slices.Contains(p.crew, w.Instance):
@@ -111,6 +112,8 @@ type candidate struct {
 	speed, rank float64
 	// plays counts the others that it works on, or did at its last heartbeat. It surely has those that are booked.
 	plays, booked int
+	// stalls is set if its host takes far more of its time than is usual.
+	stalls bool
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
 }
@@ -124,12 +127,18 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 		}
 	}
 	seed := xxh3.HashString(p.key)
+	theft, onTheWay := c.usualTheft(), map[string]float64{}
+	for _, podium := range c.livePodiums {
+		onTheWay[podium.Name] = podium.Stolen
+	}
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: *node, speed: c.speeds.of(node.Instance), lot: xxh3.HashStringSeed(node.Instance, seed)}
 		w.rank = math.Exp(c.speeds[w.Instance])
 		if !m.peer {
 			w.Coordinator = c.node.Name
 		}
+		w.rank *= theft.ofWorker(w.Stolen, onTheWay[w.Coordinator])
+		w.stalls = theft.stalls(w.Stolen)
 		w.plays, w.booked = max(booked[w.Instance], w.Plays), booked[w.Instance]
 		if slices.Contains(p.crew, w.Instance) {
 			w.plays, w.booked = max(w.plays-1, 0), max(w.booked-1, 0)

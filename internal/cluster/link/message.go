@@ -92,6 +92,8 @@ type Node struct {
 	// Conducts holds the keys of the plays that a worker conducts, and Plays counts those in which it has a troupe.
 	Conducts []string `json:"-"`
 	Plays    int      `json:"-"`
+	// Stolen is the share of its processor time that the host of its machine has lately given to others.
+	Stolen float64 `json:"-"`
 	// Podium is set for the part of a coordinator that conducts. Its Threads are the coordinator's, and take no troupe.
 	Podium bool `json:"-"`
 }

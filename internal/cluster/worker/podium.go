@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"log/slog"
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,11 +15,12 @@ import (
 // A Podium conducts plays in a coordinator's process. It is a worker that is only ever briefed, and seats no troupe.
 type Podium struct{ worker *Worker }
 
-// NewPodium returns one that shares the coordinator's jobs, and its guard unless that is nil.
-func NewPodium(node link.Node, cache *jobs.Cache, guard *memory.Guard, log *slog.Logger) Podium {
+// NewPodium returns one that shares the coordinator's jobs. Of the Config it takes only Log, Memory and Stolen.
+func NewPodium(node link.Node, cache *jobs.Cache, config Config) Podium {
 	node.Podium = true
-	w := newWorker(node, log, promauto.With(nil))
-	w.jobs, w.memory = cache, guard
+	w := newWorker(node, config.Log, promauto.With(nil))
+	w.jobs, w.memory = cache, config.Memory
+	w.stolen = config.Stolen
 	w.computations.forget = func(journal.Inputs) {}
 	return Podium{w}
 }

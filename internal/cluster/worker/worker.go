@@ -49,6 +49,8 @@ type Config struct {
 	Resting int64
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
+	// Stolen, unless nil, returns that of its link.Node.
+	Stolen func() float64
 	// Portions, unless nil, has a slot for each of the machine's workers, which all have that budget.
 	Portions *turns.Pool
 	Log      *slog.Logger
@@ -69,6 +71,7 @@ type Worker struct {
 	turns        *turns.Pool
 	resting      int64
 	portions     portions
+	stolen       func() float64
 	// inTurn counts the computations that have a turn.
 	inTurn atomic.Int64
 	// wholes counts the runs that it has by itself, each of which will most likely have a play.
@@ -97,6 +100,7 @@ func New(config Config) (*Worker, error) {
 		Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
 	}, log, promauto.With(config.Metrics))
 	w.turns, w.resting = config.Turns, config.Resting
+	w.stolen = config.Stolen
 	w.blocks, w.jobs = blocks, jobs.NewCache(w.inputs)
 	w.memory, w.computations.forget = config.Memory, w.jobs.Forget
 	if config.Portions != nil {
@@ -165,6 +169,9 @@ func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 func (w *Worker) status() *link.Status {
 	status := &link.Status{Node: w.node, Held: w.computations.holdings()}
 	status.Conducts, status.Plays = w.plays.keys(), max(w.seats.plays(), int(w.wholes.Load()))
+	if w.stolen != nil {
+		status.Stolen = w.stolen()
+	}
 	return status
 }
 

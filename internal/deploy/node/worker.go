@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/steal"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -42,10 +43,18 @@ func newWorker(f *frame) (part, error) {
 	}
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns,
-		Log: f.Log, Metrics: f.metrics,
+		Log: f.Log, Metrics: f.metrics, Stolen: f.stolen(),
 		Memory: f.memory, Portions: f.Portions, Resting: f.Resting,
 	})
 	return workerPart{w, f.Directory(), &f.revoked, jury}, err
+}
+
+// stolen is nil where all nodes are on one machine.
+func (c Config) stolen() func() float64 {
+	if !c.apart() || c.Turns != nil || c.Portions != nil {
+		return nil
+	}
+	return new(steal.Meter).Share
 }
 
 func (w workerPart) run(ctx context.Context) error {
