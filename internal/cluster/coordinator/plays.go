@@ -27,8 +27,8 @@ type ledPlay struct {
 	lottery load.Lottery
 
 	// The coordinator's lock guards the rest. Workers are named by their instances.
-	conductor string
-	crew      []string
+	conductor    string
+	crew, spares []string
 	// barred holds those whom the conductor will not have, and deposed those who have failed as conductors.
 	barred, deposed []string
 	// onPodium is set while one conducts. Once one has had to give up, it is for workersOnly.
@@ -174,6 +174,7 @@ func (c *Coordinator) depose(p *ledPlay, failed bool) (hadAll bool) {
 		p.deposed = append(p.deposed, p.conductor)
 		p.conductor, p.onPodium = "", false
 		p.crew, p.barred = nil, nil
+		p.spares = nil
 		if failed {
 			p.failures++
 		}

@@ -63,6 +63,7 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	}
 	for _, w := range candidates {
 		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
+		hand.Coordinator, hand.Memory = w.Coordinator, w.Memory
 		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed && !w.stalls
 		quickens := threads+w.Threads/2 < wanted && (useful && (w.plays == 0 || !begun) || p.failures > 0)
 		switch {
@@ -72,6 +73,8 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
 		case useful && w.plays == 0 && len(p.crew) > 1 && len(brief.Reserves) < mostReserves:
 			brief.Reserves = append(brief.Reserves, hand)
+		case useful && w.maySpare() && len(brief.Spares) < len(brief.Hired) && len(p.crew) > 1 && !begun:
+			brief.Spares, p.spares = append(brief.Spares, hand), append(p.spares, w.Instance)
 		}
 	}
 	return brief
@@ -114,6 +117,8 @@ type candidate struct {
 	plays, booked int
 	// stalls is set if its host takes far more of its time than is usual.
 	stalls bool
+	// spare is set if a play has been offered it as one.
+	spare bool
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
 }
@@ -121,9 +126,13 @@ type candidate struct {
 // candidates lists them, the best first. The lock is held.
 func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	booked, seen := map[string]int{}, map[string]bool{}
+	spare := map[string]bool{}
 	for _, other := range c.plays {
 		for _, instance := range other.crew {
 			booked[instance]++
+		}
+		for _, instance := range other.spares {
+			spare[instance] = true
 		}
 	}
 	seed := xxh3.HashString(p.key)
@@ -133,7 +142,10 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	}
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: *node, speed: c.speeds.of(node.Instance), lot: xxh3.HashStringSeed(node.Instance, seed)}
-		w.rank = math.Exp(c.speeds[w.Instance])
+		w.rank, w.spare = math.Exp(c.speeds[w.Instance]), spare[w.Instance]
+		if w.spare { // It gives way, but only if nobody else will do.
+			w.rank /= 2
+		}
 		if !m.peer {
 			w.Coordinator = c.node.Name
 		}
@@ -151,6 +163,9 @@ func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	sortCandidates(all, "")
 	return all
 }
+
+// maySpare reports whether it is idle, could give the same bytes as another, and would take no processor from that.
+func (w *candidate) maySpare() bool { return w.plays == 0 && !w.spare && w.Threads == 1 && !w.Crowded }
 
 // worth is that of each of its threads.
 func (w *candidate) worth() float64 { return w.rank / float64(1+w.plays+2*w.booked) }

@@ -57,6 +57,9 @@ type Company struct {
 type seat struct {
 	link.Seat
 	hand *hand
+	// spare is the worker that Spare names. trail is the Trail of any cue but one that begins afresh.
+	spare link.Hand
+	trail uint64
 	// asked is the number of its last cue, and part is nil until it has answered that.
 	asked int
 	part  *part
@@ -79,7 +82,6 @@ func (c *Crew) NewCompany(all link.Seat, resolvers int, stagehand Stagehand, log
 
 // Cast is a play.Cast.
 func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
-	c.cues++
 	if c.resigns() {
 		return nil, ErrResigned
 	}
@@ -87,6 +89,7 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 	if len(c.vacant) > 0 && !cue.Afresh {
 		return nil, play.ErrRecast
 	}
+	c.cues++
 	ctx, cancel := context.WithCancel(ctx)
 	x, began := &exchange{cue: cue, replies: make(chan *part, 1)}, time.Now()
 	err := c.hold(ctx, x)
@@ -99,18 +102,27 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 		return nil, play.ErrRecast
 	}
 	var answers []*troupe.Answer
-	points, bytes := 0, 0
+	var points, bytes, spares, bySpares int
 	for _, s := range c.seats {
-		if p := s.part; p.seats[0] == s {
+		p := s.part
+		i := slices.Index(p.seats, s)
+		s.trail = p.slips[i].Trail
+		if i == 0 {
 			answers = append(answers, p.answer)
 			points, bytes = points+p.answer.Points(), bytes+p.bytes
+		}
+		if s.Spare != "" {
+			spares++
+		}
+		if p.slips[i].Worker != s.Worker {
+			bySpares++
 		}
 	}
 	c.learn(x, answers)
 	c.log.Debug("finished an exchange", "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
 		"afresh", cue.Afresh, "took", time.Since(began), "half", x.timeOf(0.5), "most", x.timeOf(0.9),
 		"slowest", x.slowest, "troupes", len(c.seats), "answers", len(answers), "cue_bytes", len(x.packed),
-		"bytes", bytes, "points", points)
+		"bytes", bytes, "points", points, "spares", spares, "by_spares", bySpares)
 	return answers, nil
 }
 
@@ -132,6 +144,10 @@ func (c *Company) vacate(leaves func(*seat) bool) {
 			s.stop()
 		}
 		c.stagehand.Dismiss(s.hand.Instance, s.ID)
+		if s.Spare != "" {
+			c.dismissSpare(s)
+			c.Offer([]link.Hand{s.spare})
+		}
 		s.vacated = true
 		c.vacant = append(c.vacant, s.Shards)
 		return true

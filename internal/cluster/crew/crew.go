@@ -25,6 +25,8 @@ type Crew struct {
 	mu       sync.Mutex
 	hands    []*hand
 	reserves []link.Hand
+	// spares holds those who have no copy of a troupe, and could.
+	spares []link.Hand
 	// changes counts those to who is usable.
 	changes int
 	// home is set once the play is quicker on the conductor alone, and small if an earlier conductor found that.

@@ -47,6 +47,7 @@ func (c *Company) fill() error {
 	} else {
 		hands, c.forgone = c.takers(hands, held, positions), 0
 	}
+	seated := len(c.seats)
 	for i, count := range deal(hands, held, positions) {
 		for count > 0 {
 			s := &seat{Seat: c.model, hand: hands[i]}
@@ -63,6 +64,7 @@ func (c *Company) fill() error {
 		}
 	}
 	c.vacant = nil
+	c.findSpares(c.seats[seated:])
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (c *Company) ask(ctx context.Context, x *exchange, anew bool) (err error) {
 		x.heat = newHeat(c.seats, x.cue.Afresh)
 	}
 	if len(far) > 0 {
-		x.asking.Go(func() { c.cueFar(ctx, x, far) })
+		c.cueFar(ctx, x, far)
 	}
 	for _, s := range own {
 		var asking context.Context
@@ -109,16 +109,16 @@ func (x *exchange) reply(ctx context.Context, p *part) {
 
 func (c *Company) cueOwn(ctx context.Context, x *exchange, s *seat) {
 	answer, err := c.stagehand.Own(ctx, s.Seat, x.cue)
-	x.reply(ctx, &part{seats: []*seat{s}, answer: answer, err: err, slips: make([]link.Slip, 1)})
+	x.reply(ctx, &part{seats: []*seat{s}, answer: answer, err: err, slips: []link.Slip{{Worker: s.Worker}}})
 }
 
 // cueFar makes one call for all of some seats, and decodes their parcels side by side.
 func (c *Company) cueFar(ctx context.Context, x *exchange, seats []*seat) {
 	cue, byID := &link.Cue{Number: c.cues, Packed: x.packed}, make(map[uint64]*seat, len(seats))
 	for _, s := range seats {
-		place := s.Seat
-		if !x.cue.Afresh {
-			place = link.Seat{ID: s.ID, Worker: s.Worker}
+		place := link.Seat{ID: s.ID, Worker: s.Worker, Spare: s.Spare, Trail: s.trail}
+		if x.cue.Afresh {
+			place = s.Seat
 		}
 		cue.Seats, byID[s.ID] = append(cue.Seats, place), s
 	}
@@ -134,9 +134,11 @@ func (c *Company) cueFar(ctx context.Context, x *exchange, seats []*seat) {
 			x.reply(ctx, p)
 		})
 	}
-	if err := c.stagehand.Far(ctx, cue, x.cue.Afresh); err != nil && ctx.Err() == nil {
-		x.reply(ctx, &part{err: err})
-	}
+	x.asking.Go(func() {
+		if err := c.stagehand.Far(ctx, cue, x.cue.Afresh); err != nil && ctx.Err() == nil {
+			x.reply(ctx, &part{err: err})
+		}
+	})
 }
 
 // take keeps a sum only if all of its seats are awaited. Nothing can be taken out of one, so they are else asked again.
@@ -144,8 +146,10 @@ func (c *Company) take(x *exchange, p *part) {
 	awaited := slices.DeleteFunc(slices.Clone(p.seats), func(s *seat) bool { return s.vacated || s.part != nil })
 	switch {
 	case p.err != nil:
-		for _, s := range awaited {
-			c.giveUp(x, s, p.err)
+		for i, s := range p.seats {
+			if slices.Contains(awaited, s) {
+				c.giveUp(x, s, p.slips[i].Worker, p.err)
+			}
 		}
 	case len(awaited) < len(p.seats):
 		reopen(awaited)
@@ -165,15 +169,30 @@ func reopen(seats []*seat) {
 	}
 }
 
-func (c *Company) giveUp(x *exchange, s *seat, err error) {
+// giveUp takes one worker's error. A seat with a spare goes on with its other copy.
+func (c *Company) giveUp(x *exchange, s *seat, worker string, err error) {
+	h := s.hand
 	switch {
 	case s.vacated:
 		return
+	case worker != s.Worker:
+		if worker == s.Spare {
+			c.log.Debug("lost a spare", "worker", s.spare.Name, "reason", err)
+			c.dismissSpare(s)
+		}
+		return
 	case errors.Is(err, link.ErrGone):
-		c.log.Info("casting lost troupes again", "worker", s.hand.Name)
-		c.lose(s.hand)
+		c.lose(h)
 	default:
-		c.fail(s.hand, err)
+		c.fail(h, err)
 	}
-	c.unseat(x, s.hand)
+	for _, own := range c.seats {
+		if own.hand == h {
+			c.promote(x, own)
+		}
+	}
+	if errors.Is(err, link.ErrGone) && c.held()[h] > 0 {
+		c.log.Info("casting lost troupes again", "worker", h.Name)
+	}
+	c.unseat(x, h)
 }

@@ -25,27 +25,26 @@ const (
 // An Ask gives a cue to one worker, and returns its troupe's encoded answer.
 type Ask func(ctx context.Context, worker string, cue *link.Cue) ([]byte, error)
 
-// An arrival is one seat's. Its answer is decoded if it may go into a sum.
+// An arrival is a worker's answer for a seat. That is decoded if it may go into a sum.
 type arrival struct {
-	seat   uint64
+	link.Slip
 	at     time.Time
 	told   []byte
 	answer *troupe.Answer
 	err    error
 }
 
-// Gather gives a cue to all of its Seats, and has it Hear of each of them once, unless ctx ends first.
-// It returns how many answers went into sums.
+// Gather gives a cue to all of its Seats. Unless ctx ends first, it has it Hear each one's first answer, and the
+// mishaps before that. It returns how many answers went into sums.
 func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 	arrivals := make(chan arrival, len(cue.Seats))
 	var adding atomic.Bool
 	adding.Store(!cue.Near && len(cue.Seats) >= FewestSummed)
 	for _, seat := range cue.Seats {
 		go func() {
-			told, err := ask(ctx, seat.Worker, cue.For(seat))
-			a := arrival{seat: seat.ID, at: time.Now(), told: told, err: err}
-			if err == nil && adding.Load() {
-				a.answer, a.err = Decode(told)
+			a := race(ctx, cue, seat, ask)
+			if a.err == nil && adding.Load() {
+				a.answer, a.err = Decode(a.told)
 			}
 			if ctx.Err() == nil { // Otherwise its error is not the worker's.
 				arrivals <- a
@@ -82,6 +81,30 @@ func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 	return summed
 }
 
+// race returns the first answer of a seat's copies, or the last error. It has the cue Hear of an earlier one.
+func race(ctx context.Context, cue *link.Cue, seat link.Seat, ask Ask) arrival {
+	askCopy := func(ctx context.Context, worker string) arrival {
+		told, err := ask(ctx, worker, cue.For(seat))
+		slip := link.Slip{Seat: seat.ID, Worker: worker, Trail: seat.TrailWith(told)}
+		return arrival{Slip: slip, at: time.Now(), told: told, err: err}
+	}
+	if seat.Spare == "" {
+		return askCopy(ctx, seat.Worker)
+	}
+	racing, end := context.WithCancel(ctx)
+	defer end() // The other still follows the cue, but sends nothing.
+	copies := make(chan arrival, 2)
+	for _, worker := range [...]string{seat.Worker, seat.Spare} {
+		go func() { copies <- askCopy(racing, worker) }()
+	}
+	first := <-copies
+	if first.err == nil || ctx.Err() != nil {
+		return first
+	}
+	cue.Hear(first.parcel())
+	return <-copies
+}
+
 // Decode reads a troupe's answer, or a sum of some.
 func Decode(told []byte) (*troupe.Answer, error) {
 	answer := new(troupe.Answer)
@@ -89,7 +112,7 @@ func Decode(told []byte) (*troupe.Answer, error) {
 }
 
 func (a *arrival) parcel() *link.Parcel {
-	return &link.Parcel{Slips: []link.Slip{{Seat: a.seat}}, Told: a.told, Mishap: link.MishapOf(a.err)}
+	return &link.Parcel{Slips: []link.Slip{a.Slip}, Told: a.told, Mishap: link.MishapOf(a.err)}
 }
 
 func addUp(held []arrival) *link.Parcel {
@@ -103,7 +126,8 @@ func addUp(held []arrival) *link.Parcel {
 		return err
 	}))
 	for _, a := range held {
-		sum.Slips = append(sum.Slips, link.Slip{Seat: a.seat, Held: time.Since(a.at)})
+		a.Held = time.Since(a.at)
+		sum.Slips = append(sum.Slips, a.Slip)
 	}
 	return sum
 }

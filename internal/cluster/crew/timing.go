@@ -117,6 +117,13 @@ func (h *heat) timeOf(share float64) time.Duration {
 	return h.times[int(math.Ceil(share*float64(len(h.times))))-1]
 }
 
+// pass has another worker awaited for a seat.
+func (h *heat) pass(s *seat, to *hand) {
+	if s.part == nil && h.runners[to] == nil {
+		h.runners[to] = &runner{load: float64(s.Shards.Len()) / to.power(), awaited: []*seat{s}}
+	}
+}
+
 func (h *heat) withdraw(who *hand) { delete(h.runners, who) }
 
 // pace returns the middle worker's, or zero until half have finished.

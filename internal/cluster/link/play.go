@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -19,6 +21,8 @@ type Brief struct {
 	Play []byte
 	// Hired holds workers to add to the crew. Reserves holds idle ones, who may take the place of any that it loses.
 	Hired, Reserves []Hand
+	// Spares holds further idle ones, who may play second copies of its troupes until they are given other work.
+	Spares []Hand
 	// Heard is the Serial of the last report that told a play.
 	Heard int
 	// Small is as in the Report of an earlier conductor.
@@ -35,7 +39,10 @@ func (o Order) PlayKey(play *engine.Play) string {
 // A Hand is a worker in a crew.
 type Hand struct {
 	Name, Instance string
-	Threads        int
+	// Coordinator is the one that it was last known to serve.
+	Coordinator string
+	Threads     int
+	Memory      int64
 	// Speed is that of one of its threads, where 1 is usual.
 	Speed float64
 	// Podium is as in a Node.
@@ -82,22 +89,35 @@ type Parcel struct {
 	Mishap
 }
 
-// A Slip names a seat by its ID, and says for how long the gatherer held its answer.
+// A Slip says which worker has answered for a seat, and for how long the gatherer held that.
 type Slip struct {
-	Seat uint64
-	Held time.Duration
+	Seat   uint64
+	Worker string
+	Held   time.Duration
+	// Trail is the seat's, if the answer is taken.
+	Trail uint64
 }
 
 // A Seat is the place of one troupe in a play.
 type Seat struct {
-	// ID is drawn by the conductor. Worker is an Instance. Only a cue that begins afresh needs the rest.
-	ID      uint64
-	Worker  string
+	// ID is drawn by the conductor.
+	ID uint64
+	// Worker is the Instance that has the troupe. Spare, unless empty, has a copy, and the first answer counts.
+	Worker, Spare string
+	// Trail is a hash of the answers that the conductor has taken, since the last cue that began afresh. Each answer is a
+	// change to those, so a copy may go on only if it has given the very same.
+	Trail uint64
+	// Only a cue that begins afresh needs the rest.
 	Shards  dispatch.Range
 	Casting engine.Casting
+	// Room is that of both copies, if it begins with a spare.
+	Room int64
 	// Began is as in the Brief.
 	Began time.Time
 }
+
+// TrailWith returns the Trail that follows from an encoded answer.
+func (s *Seat) TrailWith(told []byte) uint64 { return xxh3.HashSeed(told, s.Trail) }
 
 // A Pace is how long a worker took for some shards of a round.
 type Pace struct {

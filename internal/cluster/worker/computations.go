@@ -229,6 +229,13 @@ func (cs *computations) dismiss(c *computation) {
 // standAside keeps a computation from pausing others. One that was interrupted may be about to wait for them.
 func (cs *computations) standAside(c *computation) { cs.change(func() { c.running = false }) }
 
+// hasOtherThan reports whether any job but one is at work, or would be if it were not paused.
+func (cs *computations) hasOtherThan(own *job) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return slices.ContainsFunc(cs.all, func(c *computation) bool { return c.job != own && c.running && !c.finished })
+}
+
 // change makes a change, and then decides anew which jobs go on.
 func (cs *computations) change(change func()) {
 	cs.mu.Lock()

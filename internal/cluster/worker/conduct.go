@@ -46,7 +46,7 @@ type play struct {
 	progress atomic.Uint64
 	packing  atomic.Int64
 	told     atomic.Pointer[telling]
-	// seated maps the ID of each of its seats to the worker's instance.
+	// seated has a copyOfSeat as the key for each of its troupes.
 	seated sync.Map
 	// leaveWay is set from the end of an exchange with other workers until the conductor next waits.
 	leaveWay func()
@@ -84,6 +84,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 		if !brief.Stop { // That comes without an order.
 			p.lease.Reset(orphanLife)
 			p.order.Store(&order)
+			p.crew.Offer(brief.Spares)
 			p.crew.Hire(brief.Hired, brief.Reserves)
 		}
 		return p, nil
@@ -103,6 +104,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	context.AfterFunc(life, p.end)
 	p.order.Store(&order)
 	p.told.Store(new(telling))
+	p.crew.Offer(brief.Spares)
 	p.crew.Hire(brief.Hired, brief.Reserves)
 	if brief.Small {
 		p.crew.ExpectSmall()

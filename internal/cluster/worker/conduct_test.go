@@ -121,11 +121,12 @@ func TestALateCopyOfACueChangesNoPlay(t *testing.T) {
 			}
 			told, err := w.answerCue(ctx, order)
 			if errors.Is(err, link.ErrGone) {
-				seat.ID++
+				seat.ID, seat.Trail = seat.ID+1, 0
 				return nil, simulated.ErrRecast
 			}
+			seat.Trail = seat.TrailWith(must.Have(told, err).Told)
 			answer := new(troupe.Answer)
-			return []*troupe.Answer{answer}, answer.UnmarshalBinary(must.Have(told, err).Told)
+			return []*troupe.Answer{answer}, answer.UnmarshalBinary(told.Told)
 		}
 		round := func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})

@@ -9,6 +9,12 @@ import (
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
+// A copyOfSeat is a troupe or its spare.
+type copyOfSeat struct {
+	instance string
+	id       uint64
+}
+
 // Own implements crew.Stagehand.
 func (p *play) Own(ctx context.Context, place link.Seat, cue *troupe.Cue) (*troupe.Answer, error) {
 	order := *p.order.Load()
@@ -42,18 +48,19 @@ func (p *play) Decode(told []byte) (*troupe.Answer, error) {
 }
 
 // Seat implements crew.Stagehand.
-func (p *play) Seat(instance string, seat uint64) { p.seated.Store(seat, instance) }
+func (p *play) Seat(instance string, seat uint64) { p.seated.Store(copyOfSeat{instance, seat}, nil) }
 
 // Dismiss implements crew.Stagehand. A troupe that misses it expires.
 func (p *play) Dismiss(instance string, seat uint64) {
-	p.seated.Delete(seat)
+	p.seated.Delete(copyOfSeat{instance, seat})
 	p.post(instance, link.Order{Dismiss: seat})
 }
 
 func (p *play) renewSeats(ctx context.Context) {
 	for parallel.Sleep(ctx, renewEvery) {
-		for seat, instance := range p.seated.Range {
-			p.post(instance.(string), link.Order{Renew: seat.(uint64)})
+		for key := range p.seated.Range {
+			seat, _ := key.(copyOfSeat)
+			p.post(seat.instance, link.Order{Renew: seat.id})
 		}
 	}
 }

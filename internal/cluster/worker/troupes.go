@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,16 +34,24 @@ type seat struct {
 	// life ends when it is dismissed.
 	life           context.Context
 	expiry, linger *time.Timer
+	// first is the number of the cue that made it.
+	first int64
 	// room is the bytes that its troupe may spend on being quicker.
 	room   int64
 	troupe atomic.Pointer[troupe.Troupe]
 
+	// spare is set while it is one. number is that of the last cue that it has begun to follow.
+	spare  atomic.Bool
+	number atomic.Int64
+
 	// mu is held while it follows a cue, and guards the rest. The last three are of the last cue.
-	mu     sync.Mutex
-	cast   bool
-	number int
-	told   []byte
-	err    error
+	mu   sync.Mutex
+	cast bool
+	// moved is closed when it begins the next.
+	moved chan struct{}
+	trail uint64
+	told  []byte
+	err   error
 }
 
 // seatFor returns a seat, and makes it for a cue that begins afresh.
@@ -56,7 +65,21 @@ func (w *Worker) seatFor(order link.Order, place link.Seat, afresh bool) (*seat,
 		return nil, link.ErrGone
 	}
 	w.engage(&order)
-	s := &seat{Seat: place, room: place.Casting.Room() / int64(1+3*len(w.seats.byID))}
+	spare, others := place.Spare == w.node.Instance, 0
+	for _, other := range w.seats.byID {
+		switch {
+		case other.spare.Load() && !spare:
+			other.stop()
+		case place.Spare == "" || !other.Began.Equal(place.Began): // Otherwise that one's dismissal is on its way.
+			others++
+		}
+	}
+	room := cmp.Or(place.Room, place.Casting.Room()) / int64(1+3*others)
+	s := &seat{Seat: place, room: room, moved: make(chan struct{})}
+	s.spare.Store(spare)
+	if order.Cue != nil {
+		s.first = int64(order.Cue.Number)
+	}
 	s.life, s.computation = w.computations.open(order)
 	s.expiry = time.AfterFunc(seatExpiry, func() { w.dismiss(s.ID) })
 	s.linger = time.AfterFunc(linger, func() { w.computations.standAside(s.computation) })
@@ -99,49 +122,17 @@ func (ss *seats) renew(id uint64) {
 	}
 }
 
-// plays counts those in which the worker has a troupe.
+// plays counts those in which the worker has a troupe that is no spare.
 func (ss *seats) plays() int {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	plays := map[int64]bool{}
 	for _, s := range ss.byID {
-		plays[s.Began.UnixNano()] = true
-	}
-	return len(plays)
-}
-
-// answerCue is for a conductor on another worker. The troupe goes on if the call breaks, since it may be made again.
-func (w *Worker) answerCue(ctx context.Context, order link.Order) (*link.Answer, error) {
-	var cue troupe.Cue
-	if err := errors.Join(link.Unpack(order.Cue.Packed, &cue), ctx.Err()); err != nil {
-		return nil, err
-	}
-	s, err := w.seatFor(order, order.Cue.Seat, cue.Afresh)
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if order.Cue.Number < s.number {
-		return nil, link.ErrGone // Nobody is waiting for it any more.
-	}
-	if order.Cue.Number > s.number+1 && !cue.Afresh {
-		return nil, link.ErrGone // The troupe was lost, and a late copy of an earlier cue has cast it again.
-	}
-	if s.number == 0 {
-		s.job.way.join(s.life)
-	} else {
-		defer s.job.way.take()()
-	}
-	if order.Cue.Number > s.number {
-		var answer *troupe.Answer
-		s.number, s.told = order.Cue.Number, nil
-		answer, s.err = w.follow(s, order, &cue)
-		if s.err == nil {
-			s.told, s.err = answer.MarshalBinary()
+		if !s.spare.Load() {
+			plays[s.Began.UnixNano()] = true
 		}
 	}
-	return &link.Answer{Told: s.told}, s.err
+	return len(plays)
 }
 
 // follow gives a troupe a cue, and casts it if that is its first. If anything goes wrong, the troupe is gone.
@@ -187,14 +178,21 @@ func (w *Worker) castAndFollow(ctx context.Context, s *seat, cue *troupe.Cue) (*
 	if err != nil {
 		return nil, err
 	}
+	if s.Spare != "" {
+		job = job.Unlearned()
+	}
 	cast, err := job.Troupe(ctx, s.Casting, engine.Range(s.Shards), w.node.Threads, s.room)
 	if err != nil {
 		return nil, err
 	}
 	s.cast = true
 	s.troupe.Store(cast)
-	w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
+	purpose := "play"
+	if s.spare.Load() {
+		purpose = "spare"
+	}
+	w.shards.WithLabelValues(purpose).Add(float64(s.Shards.Len()))
 	w.log.Debug("cast a troupe", "lottery", s.Casting.Lottery.Number, "shards", s.Shards.Len(),
-		"took", time.Since(began))
+		"took", time.Since(began), "spare", s.spare.Load())
 	return cast.Follow(ctx, cue)
 }

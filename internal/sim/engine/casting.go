@@ -25,11 +25,22 @@ type Casting struct {
 func (c Casting) threadsOf(all int) int { return min(all, cmp.Or(c.Threads, all)) }
 
 // Room returns the bytes that a process may spend on playing more quickly.
-func (c Casting) Room() int64 {
+func (c Casting) Room() int64 { return c.RoomIn(memory.Budget()) }
+
+// RoomIn is Room for a process with some budget.
+func (c Casting) RoomIn(budget int64) int64 {
 	if c.Cramped {
 		return 0
 	}
-	return memory.Budget() / 3
+	return budget / 3
+}
+
+// Unlearned returns the same job with a root that has learned nothing. How far an actor is played at a time depends on
+// that. So two troupes give the same bytes if each has such a job to itself, one thread and the same room.
+func (j *Job) Unlearned() *Job {
+	other := *j
+	other.root, other.unlearned = j.root.Unlearned(), true
+	return &other
 }
 
 // A Company is all those troupes.
@@ -46,7 +57,8 @@ type Company struct {
 func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads int, room int64) (*troupe.Troupe, error) {
 	config := troupe.Config{
 		Root: j.root, Schedule: j.schedule, Roster: j.roster, Lottery: c.Lottery, Until: c.Until,
-		Size: positions.To - positions.From, Threads: c.threadsOf(threads), Room: room, Recurs: j.plan.Limits != nil,
+		Size: positions.To - positions.From, Threads: c.threadsOf(threads), Room: room,
+		Recurs: j.plan.Limits != nil && !j.unlearned,
 	}
 	for position := range j.Shards() {
 		switch shard := j.shardAt(position); {

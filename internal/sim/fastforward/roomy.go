@@ -7,6 +7,13 @@ func (root *Root) Enlarge(bytes int64) {
 	a.room.Store(a.size)
 }
 
+// Unlearned returns the same root with an automaton of its own, which has learned nothing.
+func (root *Root) Unlearned() *Root {
+	other := &Root{World: root.World, sites: root.sites, automaton: newAutomaton()}
+	other.Enlarge(root.automaton.size)
+	return other
+}
+
 // Roomy reports whether the automaton has used less than half of its room, so that another population may share it.
 func (root *Root) Roomy() bool {
 	a := root.automaton
