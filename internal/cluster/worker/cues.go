@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/link"
@@ -15,6 +16,9 @@ const (
 	// overtaken is how long an idle troupe waits for one that is missing.
 	overtaken = 100 * time.Millisecond
 )
+
+// sending is how long a thread is left free for an answer to leave.
+const sending = time.Millisecond
 
 // answerCue is for a conductor on another worker. The troupe goes on if the call ends, since it may be made again, or
 // the other copy has answered.
@@ -79,11 +83,28 @@ func (w *Worker) takeCue(s *seat, order link.Order, cue *troupe.Cue) {
 	default:
 		defer s.job.way.take()()
 	}
+	s.getAhead()
 	answer, err := w.follow(s, order, cue)
 	if err == nil {
 		s.told, err = answer.MarshalBinary()
 	}
 	s.trail, s.err = order.Cue.TrailWith(s.told), err
+	s.mayGetAhead = err == nil
+	time.AfterFunc(sending, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.number.Load() == int64(order.Cue.Number) && !s.job.paused.Load() {
+			s.getAhead()
+		}
+	})
+}
+
+// getAhead uses the wait for the next cue. A troupe always comes equally far, so that its copies stay alike.
+func (s *seat) getAhead() {
+	if cast := s.troupe.Load(); cast != nil && s.mayGetAhead {
+		cast.GetAhead(math.MaxInt)
+	}
+	s.mayGetAhead = false
 }
 
 // isNeeded reports whether the worker has better things to do than to play a spare.

@@ -45,8 +45,8 @@ type seat struct {
 	number atomic.Int64
 
 	// mu is held while it follows a cue, and guards the rest. The last three are of the last cue.
-	mu   sync.Mutex
-	cast bool
+	mu                sync.Mutex
+	cast, mayGetAhead bool
 	// moved is closed when it begins the next.
 	moved chan struct{}
 	trail uint64

@@ -42,13 +42,15 @@ func (p *part) offerAhead() bool {
 }
 
 // GetAhead has each part take about so many of those turns, as if it had had that much time since its answer.
-// Otherwise how far it comes is chance. Package play's tests choose it, to show that it changes no result.
+// It is for a cue without a Team, with which how far it comes is chance. That changes no result.
 func (t *Troupe) GetAhead(turns int) {
-	for _, p := range t.tiers[len(t.tiers)-1] {
-		for left := turns; left > 0 && p.getAhead(t.round); {
+	parts := t.tiers[len(t.tiers)-1]
+	busy := slices.ContainsFunc(parts, func(p *part) bool { return p.headStart.word < len(p.soonest) })
+	parallel.ForIf(busy, len(parts), func(i int) {
+		for left := turns; left > 0 && parts[i].getAhead(t.round); {
 			left -= fetchedAtOnce
 		}
-	}
+	})
 }
 
 // getAhead takes a few turns, unless a cue has come since some round. It reports whether there may be more.
