@@ -125,7 +125,8 @@ func newWorker(node link.Node, log *slog.Logger, metrics promauto.Factory) *Work
 
 func (w *Worker) measure(metrics promauto.Factory) {
 	w.shards = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "rollcall_worker_shards_total", Help: "Shards computed, for a round, a play, a spare or a lost verdict block.",
+		Name: "rollcall_worker_shards_total",
+		Help: "Shards computed, for a round, a play, a spare or a lost verdict block.",
 	}, []string{"purpose"})
 	w.conducted = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "rollcall_worker_plays_total", Help: "Plays that it has begun to conduct.",
