@@ -29,8 +29,11 @@ type Team struct {
 	chores  []func() bool
 }
 
-// brief is also how long a helper stays. See journal/wait-of-the-play.md.
-const brief = 2 * time.Millisecond
+// A loop is brief, and a helper stays, for about as long as it takes to wake so many threads.
+// See journal/wait-of-the-play.md.
+func (t *Team) brief() time.Duration { return min(time.Duration(t.threads())*toWake, 32*toWake) }
+
+const toWake = 64 * time.Microsecond
 
 func (t *Team) threads() int {
 	return min(cmp.Or(t.Threads, math.MaxInt), runtime.GOMAXPROCS(0))
@@ -125,6 +128,7 @@ func (t *Team) claim() bool {
 func (t *Team) await() func() {
 	const mostPauses = 1 << 8 // A test's clock may stand still.
 	var chore func() bool
+	brief := t.brief()
 	// One thread is left to the caller, and to hear the network.
 	needed := t.idle.Add(1) < int64(t.threads())
 	stays := needed && t.lately.Load() < int64(brief)

@@ -42,8 +42,8 @@ func (l *lane) bandAt(now int64) Band {
 	return Band{All, All}
 }
 
-func newLane(origin int64) lane {
-	return lane{latest: keyset.Span{From: keyset.Never, To: keyset.Never}, latestShare: All, first: origin >> PageBits}
+func newLane() lane {
+	return lane{latest: keyset.Span{From: keyset.Never, To: keyset.Never}, latestShare: All}
 }
 
 func (l *lane) share(now int64) Share {
@@ -85,7 +85,7 @@ func (l *lane) until(now int64) int64 {
 	case max(place, 0) >= int64(len(l.pages)):
 		return until
 	case place < 0:
-		return l.first << PageBits
+		return min(until, l.first<<PageBits)
 	case l.bands[place].Least == All:
 		return min(until, (l.first+int64(l.skips[place]))<<PageBits)
 	default:
@@ -157,11 +157,15 @@ func (l *lane) calmUntil(now int64) int64 {
 }
 
 func (l *lane) put(number int64, page *Page) {
-	place := int(number - l.first)
-	if page == nil && place >= len(l.pages) {
+	if page == nil && l.page(number) == nil {
 		return
 	}
-	if more := place + 1 - len(l.pages); more > 0 {
+	if len(l.pages) == 0 || number < l.first {
+		l.beginAt(number)
+	}
+	place := int(number - l.first)
+	if place >= cap(l.pages) {
+		more := place + 1
 		l.pages, l.skips = slices.Grow(l.pages, more), slices.Grow(l.skips, more)
 		l.bands = slices.Grow(l.bands, more)
 	}
@@ -176,6 +180,19 @@ func (l *lane) put(number int64, page *Page) {
 	}
 }
 
+// beginAt has its lists do so with an earlier page. Most lanes drop nothing for years, and need no room for those.
+func (l *lane) beginAt(number int64) {
+	if more := int(l.first - number); len(l.pages) > 0 {
+		l.pages = slices.Concat(make([]*Page, more), l.pages)
+		l.bands = slices.Concat(slices.Repeat([]Band{{All, All}}, more), l.bands)
+		l.skips = slices.Concat(make([]int32, more), l.skips)
+		for place := range l.skips {
+			l.skips[place] += int32(more)
+		}
+	}
+	l.first = number
+}
+
 // set gives the lane a share from a second on, which is not before the last that it was given.
 func (l *lane) set(from int64, share Share) {
 	if share != l.latestShare {
@@ -187,8 +204,7 @@ func (l *lane) set(from int64, share Share) {
 // write enters the latest share in the pages, up to that of the second before a given one.
 func (l *lane) write(until int64) {
 	for at := l.latest.From; at < until; at = at | (PageSeconds - 1) + 1 {
-		place := int(at>>PageBits - l.first)
-		if place >= len(l.pages) {
+		if l.page(at>>PageBits) == nil {
 			if l.latestShare == All {
 				break
 			}
@@ -198,6 +214,7 @@ func (l *lane) write(until int64) {
 			}
 			l.put(at>>PageBits, newPage(noDrops.changes, append(make([]Code, 0, room), CodeOfAll)))
 		}
+		place := at>>PageBits - l.first
 		page, b := l.pages[place], &l.bands[place]
 		page.add(at&(PageSeconds-1), l.latestShare.Code())
 		b.Least, b.Most = min(b.Least, l.latestShare), max(b.Most, l.latestShare)

@@ -33,6 +33,9 @@ func (s *Seconds) Meet(other *Seconds) {
 
 // between returns a word's bits for the seconds from one up to another.
 func between(word, from, to int64) uint64 {
+	if from <= word<<6 && to >= word<<6+64 {
+		return ^uint64(0)
+	}
 	return ^uint64(0) << max(from-word<<6, 0) &^ (^uint64(0) << max(to-word<<6, 0))
 }
 

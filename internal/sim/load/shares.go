@@ -128,7 +128,7 @@ func (s *Shares) Guess(site int, g Guess) {
 // Clear has the root drop nothing.
 func (s *Shares) Clear() {
 	for site := range s.lanes {
-		s.lanes[site] = [...]lane{newLane(s.Origin), newLane(s.Origin)}
+		s.lanes[site] = [...]lane{newLane(), newLane()}
 	}
 }
 

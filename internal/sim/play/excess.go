@@ -33,7 +33,9 @@ func (b *block) excesses(s *load.Schedule, span keyset.Span, suspects *load.Seco
 			regime := s.RegimeAt(b.zero + e.to)
 			e.site = &regime.Sites[b.site]
 			for end := min(regime.To, span.To) - b.zero; e.to < end; {
-				b.steps.addTo(&e.Floods, e.to)
+				if b.steps.used.Has(e.to) {
+					b.steps.addTo(&e.Floods, e.to)
+				}
 				if !b.yieldEven(&e, b.steps.used.First(e.to+1, end), suspects, yield) {
 					return
 				}

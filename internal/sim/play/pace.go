@@ -49,8 +49,8 @@ func (p *pace) lead() int64 {
 
 // allowance returns that of the next cue, given a Stage's slack.
 func (p *pace) allowance(slack int) int {
-	const distant, fewestBlocks, resolversPerBlock = 1 << 14, 32, 1 << 9
-	p.fixed, p.blocks = slack*troupe.WorkOfPlay, fewestBlocks+slack+p.resolvers/resolversPerBlock
+	const distant, fewestBlocks, resolversPerBlock = 1 << 14, 16, 1 << 10
+	p.fixed, p.blocks = slack*troupe.WorkOfPlay, fewestBlocks+2*slack+p.resolvers/resolversPerBlock
 	p.idle = max(slack-distant, 0) * troupe.WorkOfPlay
 	return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1
 }

@@ -179,6 +179,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	}
 	p.stale = stale
 	p.team.ForIf(len(stale) > worthSharing, len(stale), func(i int) { stale[i].correct(p.Shares, cue.Window) })
+	cue.Revisions = slices.Grow(cue.Revisions, len(stale))
 	for _, b := range stale {
 		for _, r := range b.revisions {
 			p.Shares.Revise(r)

@@ -2,6 +2,7 @@ package play
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -12,18 +13,19 @@ import (
 type rhythm struct {
 	period int64
 	way    load.Way
-	// phases holds the tries that the series which go on have in each second of a period. A part may be nil.
+	// phases holds the tries that the series which go on have in each second of a period. A row may be nil.
+	// used has a bit for each second that has any, and a word for each row.
 	phases []*row
-	// sounding counts the seconds that have any, and total is their sum.
+	used   []uint64
+	// sounding counts those seconds, and total is their sum.
 	sounding int64
 	total    load.Rate
 }
 
-// A row holds the tries in so many seconds as a page has. Those that are sounding have any.
-type row struct {
-	sounding load.Seconds
-	tries    cells
-}
+// A row holds the tries in some seconds: few, since a long period may have few series.
+type row [inRow]load.Rate
+
+const rowBits, inRow = 6, 64
 
 func (r *rhythm) phaseOf(second int64) int64 {
 	phase := int64(int32(second) % int32(r.period))
@@ -32,15 +34,15 @@ func (r *rhythm) phaseOf(second int64) int64 {
 
 func (r *rhythm) add(second int64, amount load.Rate) {
 	phase := r.phaseOf(second)
-	if r.phases[phase>>load.PageBits] == nil {
-		r.phases[phase>>load.PageBits] = new(row)
+	if r.phases[phase>>rowBits] == nil {
+		r.phases[phase>>rowBits] = new(row)
 	}
-	part, at := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
-	was := part.tries[at]
-	part.tries[at], r.total = was+amount, r.total+amount
+	part, at := r.phases[phase>>rowBits], phase&(inRow-1)
+	was := part[at]
+	part[at], r.total = was+amount, r.total+amount
 	// Nothing branches on the cell, so the waits for several overlap.
 	change := isAny(was+amount) - isAny(was)
-	part.sounding[at>>6] ^= uint64(change&1) << (at & 63)
+	r.used[phase>>rowBits] ^= uint64(change&1) << at
 	r.sounding += change
 }
 
@@ -58,22 +60,26 @@ func (r *rhythm) sound(b *block) {
 		b.tries.used.Fill(0, load.PageSeconds)
 	}
 	for at, phase := int64(0), r.phaseOf(b.zero); at < load.PageSeconds; {
-		part, from := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
-		length := min(load.PageSeconds-max(at, from), r.period-phase)
+		number, from := phase>>rowBits, phase&(inRow-1)
+		length := min(load.PageSeconds-at, inRow-from, r.period-phase)
 		switch {
-		case part == nil:
+		case r.used[number] == 0:
 		case dense:
 			seconds := cells[at:][:length]
-			for i, tries := range part.tries[from:][:length] {
+			for i, tries := range r.phases[number][from:][:length] {
 				seconds[i] += tries
 			}
 		default:
-			for i := range part.sounding.Each(from, from+length) {
-				cells[at+i-from] += part.tries[i]
-				b.tries.used.Add(at + i - from)
+			for rest := r.used[number] >> from &^ (^uint64(0) << length); rest != 0; rest &= rest - 1 {
+				i := int64(bits.TrailingZeros64(rest))
+				cells[at+i] += r.phases[number][from+i]
+				b.tries.used.Add(at + i)
 			}
 		}
-		at, phase = at+length, (phase+length)%r.period
+		at, phase = at+length, phase+length
+		if phase == r.period {
+			phase = 0
+		}
 	}
 }
 
@@ -89,12 +95,10 @@ func (all *rhythms) add(beat troupe.Point) {
 func (all *rhythms) join(others rhythms) {
 	for _, other := range others {
 		own := all.of(other.period, other.way)
-		for i, part := range other.phases {
-			if part == nil {
-				continue
-			}
-			for at := range part.sounding.Each(0, load.PageSeconds) {
-				own.add(int64(i)<<load.PageBits+at, part.tries[at])
+		for number, rest := range other.used {
+			for ; rest != 0; rest &= rest - 1 {
+				at := bits.TrailingZeros64(rest)
+				own.add(int64(number<<rowBits+at), other.phases[number][at])
 			}
 		}
 	}
@@ -110,7 +114,8 @@ func (all *rhythms) of(period int64, way load.Way) *rhythm {
 	if len(*all) > many {
 		*all = slices.DeleteFunc(*all, func(r *rhythm) bool { return r.sounding == 0 })
 	}
-	r := &rhythm{period: period, way: way, phases: make([]*row, period>>load.PageBits+1)}
+	rows := period>>rowBits + 1
+	r := &rhythm{period: period, way: way, phases: make([]*row, rows), used: make([]uint64, rows)}
 	*all = append(*all, r)
 	return r
 }
