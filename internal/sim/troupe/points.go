@@ -13,8 +13,8 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// Nearly all the bytes of a play are points, and all go to one machine. So a set of them is sorted by figure and time,
-// and travels as three columns, each in a Huffman code. That is about a byte for a point.
+// Nearly all the bytes of a play are points, and all go to one machine. So a set of them is sorted by stripe, figure
+// and time, and travels as three columns, each in a Huffman code. That is about a byte for a point.
 const (
 	// gaps holds each point's distance from the one before. A zero is followed by a new figure, and the time itself.
 	gaps = iota
@@ -34,7 +34,8 @@ type desk struct {
 	huffman huff0.Scratch
 }
 
-// A run is the points of a list, from some place on, that are beside the first. Its key is their figure and page.
+// A run is the points of a list, from some place on, that are beside the first. Its key is their stripe, figure
+// and page.
 type run struct {
 	key        uint64
 	list, from int32
@@ -64,7 +65,7 @@ func encodePoints(lists [][]Point) (data []byte) {
 				switch {
 				case p.Amount == 0:
 					continue
-				case p.Figure == last.Figure:
+				case p.Figure == last.Figure && p.At > last.At:
 					distances = binary.AppendUvarint(distances, uint64(int64(p.At)-int64(last.At)))
 				default:
 					distances = appendInts(distances, 0, int64(p.Figure), int64(p.At))
@@ -98,6 +99,7 @@ func (d *desk) sort(lists [][]Point) []run {
 		for k, p := range list {
 			if k == 0 || !p.IsBeside(list[k-1]) {
 				key := uint64(p.Figure)<<pageBits | uint64(int64(p.At)-math.MinInt32)>>load.PageBits
+				key |= uint64(p.stripe()) << (32 + pageBits)
 				runs = append(runs, run{key, int32(i), int32(k)})
 				differ |= key ^ runs[0].key
 			}
@@ -144,13 +146,14 @@ type piece [4 * load.PageSeconds]Point
 
 var pieces = sync.Pool{New: func() any { return new(piece) }}
 
-// A decoded set has a list for each figure and page, in some pieces.
+// A decoded set has a list for each figure and page, in some pieces. But a short list goes on while its stripe does.
 type decoded struct {
 	lists  [][]Point
 	pieces []*piece
 }
 
 func decodePoints(data []byte) (set decoded, _ error) {
+	const shortList = 48
 	if len(data) == 0 {
 		return set, nil
 	}
@@ -176,7 +179,7 @@ func decodePoints(data []byte) (set decoded, _ error) {
 			p.Amount = load.Rate(amount >> 2 << (10 * (amount & 3)))
 			table[slotOf(p.Amount)] = p.Amount
 		}
-		if count == len(room) || !p.IsBeside(last) {
+		if count == len(room) || !p.IsBeside(last) && (count >= shortList || p.stripe() != last.stripe()) {
 			room, count = room[count:], 0
 			if len(room) == 0 {
 				next, _ := pieces.Get().(*piece)
