@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -85,6 +86,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	}
 	p.Shares.Lottery = lottery
 	p.beginWithThreads()
+	stage.expectMemory()
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
 			Play: p, number: number, first: from >> load.PageBits, built: from >> load.PageBits,
@@ -93,6 +95,16 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		})
 	}
 	return p
+}
+
+// expectMemory does so for the blocks and points, and for the troupes of all the small plays that may be abreast.
+func (s *Stage) expectMemory() {
+	const each, eachAbreast, mostAbreast = 512, 96 << 10, 2 << 30
+	bytes := each * int64(s.Resolvers)
+	if s.Abreast {
+		bytes = max(bytes, min(eachAbreast*int64(s.Resolvers), mostAbreast))
+	}
+	memory.Expect(min(bytes, s.Room))
 }
 
 // Figures returns the load of a phase in the seconds before Reached in which a site dropped any.
