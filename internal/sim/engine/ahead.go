@@ -15,8 +15,8 @@ import (
 const (
 	// mostEarly is how many a thin margin calls for at least.
 	mostEarly = 3
-	// ample is the Abreast at which each of those has as many threads as the records' play.
-	ample = 1 + 4*mostEarly
+	// ample is the Abreast at which the first of those has as many threads as the records' play, and the others half.
+	ample = 9
 )
 
 // A guess is a further lottery that is being played.

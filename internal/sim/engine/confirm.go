@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -36,8 +37,9 @@ type confirmation struct {
 	// Only the rehearsal changes the fields up to guesses. mu is held for that, and by any other who reads them.
 	mu     sync.Mutex
 	solved *solution
-	// phases is nil until the records are judged. From then on, solved and stakes stay as they are.
+	// phases is nil until the records are judged. From then on, solved, byHome and stakes stay as they are.
 	phases []report.Phase
+	byHome map[homeTally]*judge.Tally
 	trials []*trial
 	// stakes holds the largest. All but the last are worth replaying.
 	stakes []stake

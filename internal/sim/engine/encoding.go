@@ -30,7 +30,7 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind))
+	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind), t.byHome, int(t.spared))
 	most := 0
 	if t.lottery.Most {
 		most = 1
@@ -51,13 +51,14 @@ func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
 	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), unfinished: int(in.Uint())}
 	t.kind = taskKind(in.UpTo(int64(in.Uint()), int(forLoad)))
+	t.byHome, t.spared = int(in.Uint()), homes(in.Uint())
 	t.look = census.ReadLook(&in)
 	t.lottery = load.Lottery{Number: int(in.Uint()), Candidate: int(in.Uint()), Most: in.Uint() == 1}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
 	packed := in.Take(int64(in.Uint()))
-	if !in.Done() || len(packed) > 0 && unpack(packed, &t.errand) != nil {
+	if !in.Done() || uint(t.byHome) > uint(len(t.shares)) || len(packed) > 0 && unpack(packed, &t.errand) != nil {
 		return errDamaged
 	}
 	return nil
@@ -69,9 +70,14 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 	for _, covered := range r.covered {
 		data = appendCounts(data, covered.From, covered.To)
 	}
-	tallies := make([][]byte, len(r.tallies))
+	all := slices.Clone(r.tallies)
+	data = appendCounts(data, len(r.byHome))
+	for _, key := range slices.SortedFunc(maps.Keys(r.byHome), homeTally.compare) {
+		data, all = appendCounts(data, key.phase, int(key.home)), append(all, r.byHome[key])
+	}
+	tallies := make([][]byte, len(all))
 	err := parallel.Try(len(tallies), func(part int) (err error) {
-		tallies[part], err = r.tallies[part].MarshalBinary()
+		tallies[part], err = all[part].MarshalBinary()
 		return err
 	})
 	if err != nil {
@@ -102,7 +108,14 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	for range in.Count() {
 		r.covered = append(r.covered, Range{int(in.Uint()), int(in.Uint())})
 	}
+	keys := make([]homeTally, in.Count())
+	for i := range keys {
+		keys[i] = homeTally{int(in.Uint()), homes(in.Uint())}
+	}
 	tallies := make([][]byte, in.Count())
+	if len(tallies) < len(keys) {
+		return errDamaged
+	}
 	for phase := range tallies {
 		tallies[phase] = in.Take(int64(in.Uint()))
 	}
@@ -114,6 +127,11 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	if err != nil {
 		return err
 	}
+	phases := len(tallies) - len(keys)
+	for i, key := range keys {
+		*r.homeTally(key) = *r.tallies[phases+i]
+	}
+	r.tallies = r.tallies[:phases]
 	for range in.Count() {
 		shard := int(in.Uint())
 		r.sheets[shard] = in.Take(int64(in.Uint()))

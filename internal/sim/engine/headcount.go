@@ -2,16 +2,12 @@ package engine
 
 import (
 	"context"
-	"maps"
-	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 )
 
-// A headcount is the errand that adds up users, for either purpose or both. It has the positions of a census, so a
-// worker has their chunks already. Each thread answers once for all that it has taken.
+// A headcount is the canvass that adds up users, for either purpose or both.
 type headcount struct{ Denials, Stakes bool }
 
 func (*headcount) String() string { return "headcount" }
@@ -28,17 +24,17 @@ func newHeads(of headcount) *heads { return &heads{Of: of, Denials: denialUsers{
 
 func (j *Job) headcountTask(h headcount) *Task { return j.overShards(&h, j.Shards()) }
 
-func (h *headcount) do(_ context.Context, t *thread, position int) (any, error) {
-	shard, err := t.job.roster.Shard(t.job.shardAt(position))
-	if err != nil {
-		return nil, err
-	}
-	if t.heads == nil {
-		t.heads, t.answersAt = newHeads(*h), position
-	}
-	t.heads.Shards++
-	defer t.heads.Stakes.trim()
-	return nil, t.heads.add(t.job, shard, &t.drawn)
+func (h *headcount) do(ctx context.Context, t *thread, position int) (any, error) {
+	return nil, t.canvass(ctx, h, position)
+}
+
+func (h *headcount) begin(_ context.Context, t *thread) (any, func(*population.Shard) error, error) {
+	found := newHeads(*h)
+	return found, func(shard *population.Shard) error {
+		found.Shards++
+		defer found.Stakes.trim()
+		return found.add(t.job, shard, &t.drawn)
+	}, nil
 }
 
 func (h *heads) add(j *Job, shard *population.Shard, drawn *population.Resolver) (err error) {
@@ -59,21 +55,13 @@ func (h *heads) add(j *Job, shard *population.Shard, drawn *population.Resolver)
 	return err
 }
 
-// answerHeadcount is for a thread that has done its last position.
-func (t *thread) answerHeadcount() (err error) {
-	if t.heads != nil {
-		t.result.sheets[t.answersAt], err = pack(t.heads)
-	}
-	return err
-}
-
 // headsIn returns the answers in a result of one, which must have counted all that is wanted in every shard.
 func (j *Job) headsIn(result *Result, wanted headcount) ([]heads, error) {
-	sheets := slices.Collect(maps.Values(result.sheets))
-	parts, shards := make([]heads, len(sheets)), 0
-	if err := parallel.Try(len(parts), func(i int) error { return unpack(sheets[i], &parts[i]) }); err != nil {
+	parts, err := allAnswersIn[heads](result)
+	if err != nil {
 		return nil, err
 	}
+	shards := 0
 	for i := range parts {
 		if parts[i].Of == wanted {
 			shards += parts[i].Shards

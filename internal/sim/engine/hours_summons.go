@@ -23,6 +23,8 @@ type summons struct {
 	Caches map[int]int64
 	// Overload holds, for each claim, the events of the play up to its end, for each resolver.
 	Overload []int64
+	// Empty, unless nil, is set for each shard in which nobody can be called.
+	Empty []bool
 }
 
 func (*summons) String() string { return "witnesses" }
@@ -84,7 +86,7 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 	if err != nil {
 		return nil, err
 	}
-	rolls, s := newRolls(len(claims)), summons{Claims: claims, Caches: maps.Clone(r.cacheStakes)}
+	rolls, s := newRolls(len(claims)), summons{Claims: withoutTallies(claims), Caches: maps.Clone(r.cacheStakes)}
 	if areSafe(claims, stakes[0].Users) {
 		return rolls, nil
 	}
@@ -95,6 +97,10 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 			events += played.events()
 		}
 		s.Overload = append(s.Overload, events/int64(r.Job.roster.Len()))
+	}
+	s.Empty, err = r.scoutFor(ctx, &s)
+	if err != nil {
+		return nil, err
 	}
 	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, claims).with(&s, min(r.Job.Shards(), mostPositions)))
 	for _, part := range parts {
@@ -111,7 +117,7 @@ func (s *summons) do(ctx context.Context, t *thread, position int) (any, error) 
 		rolls[k].past = j.pastOf(b.Phase, s.Overload[k])
 	}
 	c := clerk{shardRecords{job: j, player: newPlayer(ctx, t.player.Scene)}, map[int]*called{}}
-	return rolls, t.eachShard(position, func(shard *population.Shard) (err error) {
+	return rolls, t.eachShard(position, s.Empty, func(shard *population.Shard) (err error) {
 		for i := 0; i < shard.Len() && err == nil; i++ {
 			shard.Outline(i, &t.drawn)
 			index := shard.Index(i)

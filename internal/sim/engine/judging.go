@@ -83,16 +83,17 @@ func (c *confirmation) judgeFurther(ctx context.Context, f *further, calm int) e
 		return nil
 	}
 	task := c.Job.provisionalTask(f.Shares, f.lottery)
-	result, err := c.round(ctx, task)
+	task.firstPhase = calm
+	result, err := c.decide(ctx, *task)
 	if err != nil {
 		return err
 	}
-	f.judged = append(f.judged[:calm], c.Job.reports(task, result)[calm:]...)
+	f.judged = append(f.judged[:calm], c.Job.reports(task, result)...)
 	for phase := calm; phase < len(f.judged); phase++ {
 		c.solved.countDenials(&f.judged[phase], phase)
 	}
 	lc := luckCheck{
-		Claims: c.solved.claims(c.Job, calm, f.judged[calm:], result.tallies[calm:]),
+		Claims: c.solved.claims(c.Job, calm, f.judged[calm:], result.tallies),
 		Stakes: c.stakes[:min(len(c.stakes), mostPooled)],
 	}
 	swings := c.anyNeedsSwings(f)

@@ -35,7 +35,7 @@ func (p *poll) do(_ context.Context, t *thread, position int) (any, error) {
 	for _, tally := range t.result.tallies {
 		parts = append(parts, tally.Group(0))
 	}
-	return nil, t.eachShard(position, func(shard *population.Shard) error {
+	return nil, t.eachShard(position, nil, func(shard *population.Shard) error {
 		for i := range shard.Len() {
 			own := shard.Users(i)
 			if own < p.Grain && shard.Key(i).For(purposePoll).At(0)/(math.MaxUint64/uint64(p.Grain)) >= uint64(own) {

@@ -29,6 +29,9 @@ type Task struct {
 	unfinished int
 	// lottery is the one that the shares are of. Only a census minds whose load it counts.
 	lottery load.Lottery
+	// byHome is how many of the last phases are also tallied so. The spared homes are left out, unless touched.
+	byHome int
+	spared homes
 	// look is that of a census.
 	look census.Look
 	// errand, unless nil, is done instead, for positions of its own.
@@ -76,6 +79,7 @@ type Result struct {
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
 	tallies []*judge.Tally
+	byHome  map[homeTally]*judge.Tally
 	// sheets holds each shard's in a census, and each position's answer in an errand.
 	sheets map[int][]byte
 }
@@ -118,6 +122,9 @@ func (r *Result) Merge(other *Result) error {
 func (r *Result) add(other *Result) {
 	maps.Copy(r.hashes, other.hashes)
 	maps.Copy(r.sheets, other.sheets)
+	for key, tally := range other.byHome {
+		r.homeTally(key).Merge(tally)
+	}
 	parallel.For(len(other.tallies), func(phase int) { r.tallies[phase].Merge(other.tallies[phase]) })
 }
 

@@ -3,6 +3,7 @@ package resolver
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -13,7 +14,17 @@ import (
 
 // isPunctual reports whether its clock is ordinary at all times.
 func (r *Resolver) isPunctual() bool {
-	return r.behaviour.ClockSetAfter == 0 && abs(r.behaviour.ClockOffset)+r.clock.wander <= ordinary
+	return r.clock.isOrdinaryFor(r.behaviour)
+}
+
+// IsPunctual is that for any resolver with a behaviour.
+func IsPunctual(b *population.Behaviour, w *root.World) bool {
+	c := newClock(b, w)
+	return c.isOrdinaryFor(b)
+}
+
+func (c *clock) isOrdinaryFor(b *population.Behaviour) bool {
+	return b.ClockSetAfter == 0 && abs(b.ClockOffset)+c.wander <= ordinary
 }
 
 // roams reports whether it asks the root itself, at any site.
