@@ -206,8 +206,12 @@ func (r *Roster) Verify() error {
 		return err
 	}
 	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
-		_, err := r.checkedChunk(i)
-		return err
+		t, err := r.openInventory(i)
+		if err != nil {
+			return err
+		}
+		t.partial = true
+		return r.bindAndCheck(t)
 	})
 }
 

@@ -70,32 +70,43 @@ func (s *splicer) copyRows(e *Excerpt) {
 		return
 	}
 	readTexts(in, s.stored[:count], e.format)
-	clear(s.own[:count+1])
-	codes, used := s.codes[:e.rows], 0
-	in.Smalls(codes, count+1)
-	picks := s.Picks
-	for row, code := range codes[:e.end] {
-		pick := int(code)
-		switch {
-		case e.format == 1 || pick == noValue:
-		case pick == nextValue:
-			used++
-			pick = used
-		default:
-			pick--
-		}
-		if pick > count {
-			in.Damaged = true
-			return
-		}
-		if row < e.first {
-			continue
-		}
-		if pick > 0 && s.own[pick] == 0 {
-			s.Values = append(s.Values, s.stored[pick-1])
-			s.own[pick] = uint16(len(s.Values))
-		}
-		picks = append(picks, s.own[pick])
+	in.Smalls(s.codes[:e.rows], count+1)
+	picks, inOrder := s.codes[:e.end], false
+	if e.format != 1 {
+		inOrder = decodePicks(picks)
 	}
-	s.Picks = picks
+	used := 0
+	for _, pick := range picks {
+		used = max(used, int(pick))
+	}
+	if used > count {
+		in.Damaged = true
+		return
+	}
+	before := len(s.Picks)
+	s.Picks = append(s.Picks, picks[e.first:]...)
+	if inOrder && e.first == 0 && len(s.Values) == 0 { // The chunk's own picks will do.
+		s.Values = append(s.Values, s.stored[:used]...)
+		return
+	}
+	clear(s.own[:count+1])
+	s.copyPicks(s.Picks[before:], picks[e.first:], s.stored[:count], s.own[:])
+}
+
+// decodePicks turns codes into picks, and reports whether those first use the values in order.
+// No branch depends on a code, since none could be foreseen.
+func decodePicks(codes []uint16) (inOrder bool) {
+	var used, ahead int
+	for i, code := range codes {
+		pick := max(int(code)-1, 0)
+		if code == nextValue {
+			used++
+		}
+		if code == nextValue {
+			pick = used
+		}
+		ahead |= used - pick
+		codes[i] = uint16(pick)
+	}
+	return ahead >= 0
 }

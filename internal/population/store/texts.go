@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"strings"
+	"unsafe"
 
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -59,14 +60,14 @@ func readTexts(c *value.Cursor, list []string, format byte) {
 		clear(list)
 		return
 	}
-	var all strings.Builder
-	all.Grow(size)
+	all, end := make([]byte, size), 0
+	text := unsafe.String(unsafe.SliceData(all), size) //nolint:gosec // Each part is written before it is handed out.
 	for i := range list {
-		start, length := all.Len(), lengths.Small(len(middles))
-		all.WriteString(head)
-		all.WriteString(middles[:length])
-		all.WriteString(tail)
-		list[i], middles = all.String()[start:], middles[length:]
+		start, length := end, lengths.Small(len(middles))
+		end += copy(all[end:], head)
+		end += copy(all[end:], middles[:length])
+		end += copy(all[end:], tail)
+		list[i], middles = text[start:end], middles[length:]
 	}
 }
 

@@ -33,6 +33,10 @@ func (c *Cursor) Small(limit int) int {
 // Smalls fills a list with what Small would read, for a limit that two bytes hold.
 func (c *Cursor) Smalls(list []uint16, limit int) {
 	rest, at := c.Rest, 0
+	if len(rest) >= len(list) && limit < 0x40 && oneByteEach(list, rest, limit) {
+		c.Rest = rest[len(list):]
+		return
+	}
 	for i := range list {
 		n := -1
 		switch {
@@ -47,6 +51,17 @@ func (c *Cursor) Smalls(list []uint16, limit int) {
 		list[i] = uint16(n >> 1)
 	}
 	c.Rest = rest[at:]
+}
+
+// oneByteEach is Smalls without a branch, and reports whether all of them are sound and that short.
+func oneByteEach(list []uint16, stored string, limit int) bool {
+	var flags, most byte
+	for i := range list {
+		b := stored[i]
+		flags, most = flags|b, max(most, b)
+		list[i] = uint16(b >> 1)
+	}
+	return flags&0x81 == 0 && int(most>>1) <= limit
 }
 
 // Text reads what AppendText wrote.
