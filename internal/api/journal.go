@@ -42,6 +42,7 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 	mux.Handle("GET /internal/journal/blobs/{hash}", coordinators, answerBytes(func(r *http.Request) ([]byte, error) {
 		return store.Blob(r.Context(), r.PathValue("hash"))
 	}))
+	mux.Handle("GET /internal/journal/blobs", coordinators, answerSeveral(store.Blobs))
 	claim := func(ctx context.Context, claim journal.Claim) (journal.Run, error) {
 		if caller := wire.Caller(ctx).Name; claim.Coordinator != caller {
 			return journal.Run{}, fault.New(fault.Forbidden, "%s cannot claim a run for %q", caller, claim.Coordinator)
@@ -109,6 +110,11 @@ func (c *JournalClient) Run(ctx context.Context, name string) (journal.Run, erro
 // Blob implements journal.Journal.
 func (c *JournalClient) Blob(ctx context.Context, hash string) ([]byte, error) {
 	return c.replicas.call(ctx, http.MethodGet, "/internal/journal/blobs/"+url.PathEscape(hash), nil)
+}
+
+// Blobs implements journal.Journal.
+func (c *JournalClient) Blobs(ctx context.Context, hashes []string) ([][]byte, error) {
+	return getBlobs(ctx, c.replicas, "/internal/journal/blobs"+askForSeveral(hashes))
 }
 
 // Claim implements journal.Journal.

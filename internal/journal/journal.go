@@ -24,6 +24,8 @@ type Journal interface {
 	Run(ctx context.Context, name string) (Run, error)
 	// Blob reads a plan, a manifest, an inventory chunk or small shares by their Hash.
 	Blob(ctx context.Context, hash string) ([]byte, error)
+	// Blobs reads the first of up to MaxBlobs, and as many of the next as fit in one answer.
+	Blobs(ctx context.Context, hashes []string) ([][]byte, error)
 	// Claim makes a coordinator the run's leader under a new epoch, or is refused.
 	Claim(ctx context.Context, claim Claim) (Run, error)
 	// Seal saves reports, and with them the steps that the run's target calls for.

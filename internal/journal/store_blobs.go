@@ -23,6 +23,26 @@ func (s *Store) Blob(ctx context.Context, hash string) ([]byte, error) {
 	return s.localBlob(hash)
 }
 
+// MaxBlobs bounds the hashes in one call of Blobs, and blobsBytes what it adds to its first blob.
+const MaxBlobs, blobsBytes = 64, 2 << 20
+
+// Blobs implements Journal.
+func (s *Store) Blobs(ctx context.Context, hashes []string) (blobs [][]byte, err error) {
+	if len(hashes) == 0 || len(hashes) > MaxBlobs {
+		return nil, fault.BadInputf("ask for 1 to %d blobs at a time", MaxBlobs)
+	}
+	for size := 0; len(blobs) < len(hashes) && size < blobsBytes; {
+		blob, err := s.Blob(ctx, hashes[len(blobs)])
+		if err != nil && len(blobs) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		blobs, size = append(blobs, blob), size+len(blob)
+	}
+	return blobs, nil
+}
+
 func (s *Store) localBlob(hash string) ([]byte, error) {
 	if sum, ok := parseHash(hash); ok {
 		if data, err := s.log.Blob(sum); err == nil || fault.KindOf(err) == fault.Unavailable {

@@ -79,7 +79,7 @@ type Service interface {
 	PutBlobs(ctx context.Context, blobs [][]byte) error
 	// Blob reads a plan, a manifest or an inventory chunk by its hash.
 	Blob(ctx context.Context, hash string) ([]byte, error)
-	// Blobs reads the first of up to MaxBlobs, and as many of the next as fit in one answer.
+	// Blobs reads the first of up to journal.MaxBlobs, and as many of the next as fit in one answer.
 	Blobs(ctx context.Context, hashes []string) ([][]byte, error)
 
 	// Ready returns once a quorum of replicas has answered.

@@ -168,8 +168,7 @@ func (c *Coordinator) receive(ctx context.Context, m *member, message link.Messa
 }
 
 func (c *Coordinator) sendBlob(ctx context.Context, l *link.Link, hash string) {
-	data, err := c.blobs.Blob(ctx, hash)
-	l.Send(link.Message{Blob: &link.Blob{Hash: hash, Data: data, Failure: link.Failure(err)}})
+	l.Send(link.Message{Blob: c.blobs.forWorker(ctx, hash)})
 }
 
 // checkMembers sends the heartbeats that are due and notes who has been heard.

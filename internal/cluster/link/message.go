@@ -200,7 +200,9 @@ func Failure(err error) *fault.Error {
 
 // Blob answers a Want.
 type Blob struct {
-	Hash    string
-	Data    []byte
+	Hash string
+	Data []byte
+	// Packed is set if Data is what Pack makes of its Bytes.
+	Packed  bool
 	Failure *fault.Error
 }

@@ -53,6 +53,18 @@ func Unpack(packed []byte, value encoding.BinaryUnmarshaler) (err error) {
 	return value.UnmarshalBinary(data)
 }
 
+// Bytes are packed as they are.
+type Bytes []byte
+
+// MarshalBinary returns them.
+func (b Bytes) MarshalBinary() ([]byte, error) { return b, nil }
+
+// UnmarshalBinary keeps them.
+func (b *Bytes) UnmarshalBinary(data []byte) error {
+	*b = data
+	return nil
+}
+
 // A Task keeps the form in which it travels.
 type Task struct {
 	*engine.Task

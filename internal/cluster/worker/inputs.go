@@ -65,15 +65,16 @@ func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {
 		arrived, forget := in.ask(hash)
 		defer forget()
 		blob, err := in.await(ctx, arrived)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case blob.Failure != nil:
+		} else if blob.Failure != nil {
 			return nil, blob.Failure
-		case journal.Hash(blob.Data) != hash:
+		}
+		data := link.Bytes(blob.Data)
+		if blob.Packed && link.Unpack(blob.Data, &data) != nil || journal.Hash(data) != hash {
 			return nil, fault.New(fault.Internal, "input %s arrived damaged", hash)
 		}
-		return blob.Data, nil
+		return data, nil
 	})
 }
 

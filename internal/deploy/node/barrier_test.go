@@ -31,6 +31,7 @@ var needNoQuorum = map[string]string{
 	"GET /v1/status":                     "it describes the processes",
 	"GET /metrics":                       "it describes the process",
 	"GET /internal/journal/blobs/{hash}": "a coordinator checks what it gets against the hash",
+	"GET /internal/journal/blobs":        "so it does with several",
 }
 
 // startReplicas runs some of a folder's replicas until stop is called.
