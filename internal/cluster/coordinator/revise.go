@@ -99,7 +99,10 @@ func (r *reviser) mostRows() int {
 	if resolvers*phases*recordBytes > room {
 		return 0
 	}
-	quicker := resolvers / costInRound * threads / max(int64(r.threads()), threads)
+	// Each worker binds the job and plays the caches for itself, so any number of them is worth at most so many.
+	const mostWorth = 32
+	theirs := int64(r.threads())
+	quicker := resolvers / costInRound * threads / max(theirs*mostWorth/(theirs+mostWorth), threads)
 	return int(min(max(quicker, min(few, resolvers/costInRound)), room/phases/replayedBytes))
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -70,20 +71,27 @@ func (t *Task) Repeats(shares []Shares) bool {
 func (r *Revision) Compute(
 	ctx context.Context, task *Task, precedent func(phase int) (Precedent, error), options Options,
 ) (*Result, error) {
-	if errors.Is(r.uncounted, population.ErrLargeDelta) {
-		return nil, r.uncounted
-	}
 	p := &patch{Revision: r, keep: options.Keep, precedents: make([]Precedent, len(task.shares))}
-	if err := p.replay(ctx, task, options); err != nil {
+	fetch := sync.OnceValue(func() error {
+		return parallel.Each(ctx, len(task.shares), func(phase int) (err error) {
+			p.precedents[phase], err = precedent(phase)
+			return err
+		})
+	})
+	steps := parallel.NewGroup()
+	if r.delta.IsKept() { // Waiting for the workers takes no processor from the replay.
+		steps.Go(fetch)
+	}
+	steps.Go(func() error { return p.replay(ctx, task, options) })
+	if err := steps.Wait(); err != nil {
+		return nil, err
+	} else if err := fetch(); err != nil {
 		return nil, err
 	}
 	result := &Result{covered: []Range{task.Shards()}, tallies: make([]*judge.Tally, len(task.shares))}
 	p.vacancies = make([][]judge.Vacancy, len(task.shares))
-	err := parallel.Each(ctx, len(task.shares), func(phase int) (err error) {
-		p.precedents[phase], err = precedent(phase)
-		if err == nil {
-			result.tallies[phase], err = p.tally(phase)
-		}
+	err := parallel.Try(len(task.shares), func(phase int) (err error) {
+		result.tallies[phase], err = p.tally(phase)
 		return err
 	})
 	if err != nil {
