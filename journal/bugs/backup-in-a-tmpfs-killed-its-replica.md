@@ -11,3 +11,5 @@ Found by: a test of the program against the documents of its platform.
 **Test.** `TestAFolderInMemoryIsNoDisk`.
 
 **Cost.** With no disk at all for temporary files, a command refuses a backup over that size which it might have got away with.
+
+**Again, on a busy disk.** The same case later failed once in three runs. The kernel's report showed 66 MB of the program and 34 MB of the spool's pages, which had not been written yet. The first version of control groups does not hold a writer back for those. A spool now syncs its file after each eighth of the machine or container (`TestLittleOfASpoolWaitsInMemoryForItsDisk`), so only a file that large pays for it.

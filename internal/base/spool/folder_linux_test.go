@@ -27,3 +27,24 @@ func TestAFolderInMemoryIsNoDisk(t *testing.T) {
 		s.Reset()
 	}
 }
+
+func TestLittleOfASpoolWaitsInMemoryForItsDisk(t *testing.T) {
+	most := mostInMemory
+	t.Cleanup(func() { mostInMemory = most })
+	mostInMemory = func() int64 { return 1 << 20 }
+	if inMemory(Folder()) {
+		t.Skip("it needs a disk")
+	}
+	s := New(0)
+	defer s.Reset()
+	for range 50 {
+		must.Have(s.Write(make([]byte, 100<<10)))
+	}
+	var pages unix.Cachestat_t
+	if err := unix.Cachestat(uint(s.file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
+		t.Skipf("the kernel does not tell: %v", err)
+	}
+	if dirty := int(pages.Dirty) * unix.Getpagesize(); dirty > 2<<20 {
+		t.Errorf("%d bytes are not written yet", dirty)
+	}
+}

@@ -83,6 +83,9 @@ func (s *Spool) spill(data []byte) error {
 		return errors.New("its folder is in memory")
 	}
 	_, err := s.file.Write(data)
+	if most := mostInMemory(); err == nil && s.size/most < (s.size+int64(len(data)))/most {
+		err = s.file.Sync() // Pages that wait for a busy disk are memory too.
+	}
 	return err
 }
 
