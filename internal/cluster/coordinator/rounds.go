@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -66,10 +67,14 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		if !w.local && w.order.Priority == dispatch.Background {
 			round.order.PerThread = max(w.shards.Len()/c.machine.Width(w.order.Claim.Run), 1)
 		}
+		urgent := c.isUrgent(&w.order)
+		if !w.local {
+			round.order.Aside = urgent && len(c.plays) > 0 && c.pool.CanSpareCrews()
+		}
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(),
-			PerThread: round.order.PerThread, Whole: w.order.Whole != nil, Urgent: c.isUrgent(&w.order),
+			PerThread: round.order.PerThread, Whole: w.order.Whole != nil, Urgent: urgent, Aside: round.order.Aside,
 		})
 		c.rounds[id], c.idle = round, 0
 	})
@@ -97,6 +102,16 @@ func (c *Coordinator) isUrgent(order *link.Order) bool {
 		}
 	}
 	return order.Priority == dispatch.Foreground && order.Task != nil
+}
+
+// engagedThreads counts those of a member's workers that have troupes, and too few cores to compute beside them.
+func engagedThreads(status *link.Status) (threads int) {
+	for _, worker := range append(slices.Clip(status.Workers), status.Node) {
+		if worker.Plays > 0 && worker.Threads < link.ManyThreads {
+			threads += worker.Threads
+		}
+	}
+	return threads
 }
 
 // dropSuperseded keeps a frozen leader's rounds from competing with its successor's. The lock is held.

@@ -30,11 +30,7 @@ func (p *Pool[R]) dividePart(pc *piece[R], shards Range, members []*member) {
 			held[other.holder] += other.shards.Len() - other.begun
 		}
 	}
-	p.cut(pc, shards, choose(members, held, shards.Len(), pc.round.Priority), held)
-}
-
-// cut gives some of a piece's shards to takers who already hold so many.
-func (p *Pool[R]) cut(pc *piece[R], shards Range, takers []*member, held map[*member]int) {
+	takers := choose(members, held, shards.Len(), pc.round.Priority)
 	threads, work := sumThreads(takers), shards.Len()
 	for _, m := range takers {
 		work += held[m]
@@ -49,15 +45,6 @@ func (p *Pool[R]) cut(pc *piece[R], shards Range, takers []*member, held map[*me
 			from = to
 		}
 	}
-}
-
-// scatter gives each relay its part of a round that one of them would have threads for.
-// A task can have megabytes, and one coordinator would take long to send all the copies.
-func (p *Pool[R]) scatter(r *round[R], members []*member) {
-	workers := filter(members, func(m *member) bool { return !m.relay })
-	own := Range{r.Shards.From, r.Shards.From + r.Shards.Len()*sumThreads(workers)/sumThreads(members)}
-	p.dividePart(r.root, own, workers)
-	p.cut(r.root, Range{own.To, r.Shards.To}, filter(members, func(m *member) bool { return m.relay }), nil)
 }
 
 // choose picks the members who hold least, and no more than these shards can keep busy.
@@ -137,7 +124,7 @@ func (p *Pool[R]) reassign(r *round[R]) {
 			p.giveWhole(pc, members)
 		case pc != r.root:
 			p.divide(pc, members)
-		case r.Urgent && r.Shards.Len() < sumThreads(members):
+		case r.Aside, r.Urgent && r.Shards.Len() < sumThreads(members):
 			p.scatter(r, members)
 			r.started = p.now
 		default:
@@ -241,29 +228,6 @@ func (p *Pool[R]) hedge(r *round[R]) {
 			continue
 		}
 		if idle := p.idle(r, true); sumThreads(idle) >= pc.shards.Len() {
-			p.divide(pc, idle)
-			p.stats.Raced++
-		}
-	}
-}
-
-// repeatRest is a hedge that waits for no tick. Among many machines some always stall for longer than a short
-// round takes. So once the pool's own workers have done most, and have threads to spare for all of the rest, they do.
-func (p *Pool[R]) repeatRest(r *round[R]) {
-	const manyMachines = 16
-	if !r.Urgent || len(p.members) < manyMachines {
-		return
-	}
-	rest := filter(r.root.awaited(nil), func(pc *piece[R]) bool { return pc.running && !pc.holder.relay })
-	left := 0
-	for _, pc := range rest {
-		left += pc.shards.Len()
-	}
-	if 2*left > min(r.direct, sumThreads(p.idle(r, true))) {
-		return
-	}
-	for _, pc := range rest {
-		if idle := p.idle(r, true); len(idle) > 0 && !pc.parent.running {
 			p.divide(pc, idle)
 			p.stats.Raced++
 		}

@@ -127,6 +127,7 @@ type member struct {
 	id      MemberID
 	relay   bool
 	threads int
+	engaged int                 // threads
 	heard   int                 // tick
 	shunned int                 // until this tick
 	load    [Unattended + 1]int // shards it is working on, by priority
@@ -249,10 +250,10 @@ func (p *Pool[R]) eligible(local bool) []*member {
 	return filter(p.members, func(m *member) bool { return p.live(m) && (!local || !m.relay) })
 }
 
-// preferred is eligible without the members who are shunned or have failed the round, unless there are no others.
+// preferred is eligible without the members who do not suit the round, unless there are no others.
 func (p *Pool[R]) preferred(r *round[R]) []*member {
 	all := p.eligible(r.Local)
-	if good := filter(all, func(m *member) bool { return p.trusted(m) && !r.failed[m] }); len(good) > 0 {
+	if good := filter(all, func(m *member) bool { return p.suits(m, r) }); len(good) > 0 {
 		return good
 	}
 	return all
@@ -266,9 +267,11 @@ func (p *Pool[R]) idle(r *round[R], local bool) []*member {
 	if r.Priority != Foreground && slices.ContainsFunc(members, vacant) {
 		members = filter(members, func(m *member) bool { return m.wholes == 0 })
 	}
-	return filter(members, func(m *member) bool {
-		return m.loadUpTo(r.Priority) == 0 && p.trusted(m) && !r.failed[m]
-	})
+	return filter(members, func(m *member) bool { return m.loadUpTo(r.Priority) == 0 && p.suits(m, r) })
+}
+
+func (p *Pool[R]) suits(m *member, r *round[R]) bool {
+	return p.trusted(m) && !r.failed[m] && m.threadsFor(&r.Round) > 0
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

@@ -176,7 +176,9 @@ func storm(t *testing.T, seed uint64, urgent bool) []Assign {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(t, random.IntN(6), 2, 1)
 	for urgent && len(w.workers) < 20 {
-		w.join(2, 1, false).shares = seed%2 == 0
+		worker := w.join(2, 1, false)
+		worker.shares = seed%2 == 0
+		w.pool.Engage(worker.id, 2*random.IntN(2))
 	}
 	var ids []RoundID
 	var ranges []Range
@@ -188,7 +190,7 @@ func storm(t *testing.T, seed uint64, urgent bool) []Assign {
 			ranges = append(ranges, shards)
 			ids = append(ids, w.pool.Start(Round{
 				Task: "task", Shards: shards, Priority: Priority(random.IntN(3)), Local: random.IntN(3) == 0,
-				Job: string(rune('a' + len(ids)%5)), Urgent: urgent,
+				Job: string(rune('a' + len(ids)%5)), Urgent: urgent, Aside: urgent && len(ids)%2 == 0,
 			}))
 		case event == 1:
 			worker := w.join(1+random.IntN(8), 0.05+random.Float64(), random.IntN(4) == 0)

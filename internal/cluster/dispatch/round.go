@@ -38,8 +38,10 @@ type Round struct {
 	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.
 	Local bool
-	// Urgent spends idle workers' time to shorten it: see scatter and repeatRest.
+	// Urgent spends idle workers' time to shorten it: see urgent.go.
 	Urgent bool
+	// Aside keeps it from the threads that are engaged, unless there are no others.
+	Aside bool
 	// Whole gives all the Shards to one member: see whole.go.
 	Whole bool
 	// PerThread, unless zero, is how many shards one thread is worth to a job in the background: see crew.go.

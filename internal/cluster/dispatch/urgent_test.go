@@ -44,3 +44,28 @@ func TestASmallUrgentRoundGoesToEveryCoordinator(t *testing.T) {
 	}
 	w.await(id, shards)
 }
+
+func TestARoundAsideLeavesTheCrewsAlone(t *testing.T) {
+	w := newWorld(t, 20, 1, 10)
+	relay := w.join(30, 150, true)
+	w.pool.Engage(relay.id, 15)
+	for _, worker := range w.workers[:5] {
+		w.pool.Engage(worker.id, 1)
+	}
+	if !w.pool.CanSpareCrews() {
+		t.Error("30 of 50 threads are too few")
+	}
+	w.await(w.pool.Start(Round{Shards: thousand, Urgent: true, Aside: true}), thousand)
+	for _, a := range w.assigned {
+		if a.Member <= w.workers[4].id || a.Member == relay.id && a.Shards.Len() != thousand.Len()/2 {
+			t.Errorf("got %+v", a)
+		}
+	}
+	for _, worker := range w.workers {
+		w.pool.Engage(worker.id, 30)
+	}
+	if w.pool.CanSpareCrews() {
+		t.Error("all are engaged, and yet can be spared")
+	}
+	w.await(w.pool.Start(Round{Shards: thousand, Urgent: true, Aside: true}), thousand)
+}

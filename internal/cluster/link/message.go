@@ -98,6 +98,9 @@ type Node struct {
 	Podium bool `json:"-"`
 }
 
+// ManyThreads is how many a worker needs to leave one free for its troupes' exchanges during a round.
+const ManyThreads = 4
+
 // Mismatch says why a node cannot work with this release's, or returns "".
 func (n Node) Mismatch() string {
 	switch {
@@ -117,6 +120,8 @@ type Order struct {
 	Operator string
 	// PerThread is that of a dispatch.Round.
 	PerThread int
+	// Aside is too.
+	Aside bool
 	// Claim, unless it names no run, is the one under which the order is given.
 	Claim journal.Claim
 	// Keep asks for the verdict blocks to be stored.

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"halvard.example/rollcall/internal/cluster/link"
 )
 
 // A whole crew waits for each of its troupes, and for its conductor, many times a second. A round waits for a worker
@@ -61,8 +63,7 @@ func (r *rightOfWay) give() {
 
 // leftOf returns how many of some threads a round may use.
 func (r *rightOfWay) leftOf(threads int) int {
-	const many = 4
-	if threads >= many && r.crews.Load() > 0 {
+	if threads >= link.ManyThreads && r.crews.Load() > 0 {
 		return threads - 1
 	}
 	return threads

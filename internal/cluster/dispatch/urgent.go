@@ -1,0 +1,69 @@
+package dispatch
+
+// On hundreds of small machines a round's work takes less time than its waits: for a task to reach everybody, for
+// whoever stalls, and for a core that has a troupe too.
+
+// Engage says how many of a member's threads have troupes, and no core to spare beside them.
+func (p *Pool[R]) Engage(id MemberID, threads int) { p.byID[id].engaged = threads }
+
+// CanSpareCrews reports whether a round that goes Aside would have at least half of the threads.
+func (p *Pool[R]) CanSpareCrews() bool {
+	engaged := 0
+	for _, m := range p.eligible(false) {
+		engaged += m.engaged
+	}
+	return engaged > 0 && 2*engaged <= p.Threads(false)
+}
+
+// threadsFor returns those that a round may use.
+func (m *member) threadsFor(r *Round) int {
+	if r.Aside {
+		return max(m.threads-m.engaged, 0)
+	}
+	return m.threads
+}
+
+// scatter gives each relay its part of a round, even if one would have threads for all.
+// A task can have megabytes, and one coordinator would take long to send all the copies.
+func (p *Pool[R]) scatter(r *round[R], members []*member) {
+	workers := filter(members, func(m *member) bool { return !m.relay })
+	relays := filter(members, func(m *member) bool { return m.relay })
+	weight := func(relay *member) int { return max(relay.threadsFor(&r.Round), 1) }
+	soFar := sumThreads(workers)
+	threads := soFar
+	for _, m := range relays {
+		threads += weight(m)
+	}
+	from := r.Shards.From + r.Shards.Len()*soFar/threads
+	p.dividePart(r.root, Range{r.Shards.From, from}, workers)
+	for _, m := range relays {
+		soFar += weight(m)
+		if to := r.Shards.From + r.Shards.Len()*soFar/threads; to > from {
+			p.assign(r.root, share{Range{from, to}, m, p.Threads(r.Local)})
+			from = to
+		}
+	}
+}
+
+// repeatRest is a hedge that waits for no tick. Among many machines some always stall for longer than a short
+// round takes. So once the pool's own workers have done most, and have threads to spare for all of the rest, they do.
+func (p *Pool[R]) repeatRest(r *round[R]) {
+	const manyMachines = 16
+	if !r.Urgent || len(p.members) < manyMachines {
+		return
+	}
+	rest := filter(r.root.awaited(nil), func(pc *piece[R]) bool { return pc.running && !pc.holder.relay })
+	left := 0
+	for _, pc := range rest {
+		left += pc.shards.Len()
+	}
+	if 2*left > min(r.direct, sumThreads(p.idle(r, true))) {
+		return
+	}
+	for _, pc := range rest {
+		if idle := p.idle(r, true); len(idle) > 0 && !pc.parent.running {
+			p.divide(pc, idle)
+			p.stats.Raced++
+		}
+	}
+}
