@@ -184,19 +184,32 @@ func (c *Coordinator) drive(
 	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.Advance
 	rehearsal.Cramped = led.cramped.Load()
 	var briefed atomic.Bool
-	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	round := func(ctx context.Context, order link.Order, progress func(float64)) (*engine.Result, error) {
 		led.alone.end()
 		defer led.alone.begin()
 		ctx, stop := led.untilDisplaced(ctx)
 		defer stop()
+		if briefed.Swap(true) {
+			order.Blobs = nil
+		}
+		return c.round(ctx, order, progress)
+	}
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		order, err := order.For(task)
 		if err != nil {
 			return nil, err
 		}
-		if briefed.Swap(true) {
-			order.Blobs = nil
+		return round(ctx, order, meter.Round)
+	}
+	rehearsal.Presume = func(ctx context.Context, task *engine.Task) (engine.Presumed, error) {
+		order, err := order.For(task)
+		if err != nil {
+			return engine.Presumed{}, err
 		}
-		return c.round(ctx, order, meter.Round)
+		order.Presumed = true
+		result, err := round(ctx, order, func(float64) {})
+		final := func() { c.tell(link.Message{Final: order.Key}, true, true) }
+		return engine.Presumed{Result: result, Final: final}, err
 	}
 	rehearsal.Helpers = func() []census.Helper { return c.helpers(order) }
 	c.buildOnLatest(ctx, run, rehearsal)

@@ -121,6 +121,8 @@ func (c *Coordinator) fromLeader(m link.Message) {
 	switch {
 	case m.Release != nil:
 		c.release(*m.Release, false)
+	case m.Final != "":
+		c.tell(link.Message{Final: m.Final}, true, false)
 	case m.Checkpoint != nil:
 		c.shelve(m.Checkpoint)
 	case m.Learn != nil:

@@ -76,7 +76,7 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 		return
 	}
 	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, round: rehearsal.Round}
-	rehearsal.Round = r.reviseOrShare
+	rehearsal.Round, rehearsal.Presume = r.reviseOrShare, nil
 	inputs := c.latestInputs(ctx, run)
 	if inputs.Plan != run.Plan || inputs.Population == run.Population || r.mostRows() == 0 {
 		return

@@ -45,6 +45,7 @@ type Message struct {
 	Cancel   dispatch.Ticket
 	Blob     *Blob
 	Release  *journal.Inputs // their rehearsal is over, so its memory can go
+	Final    string          // the Key of a Presumed order whose shares have held
 	Learn    []byte          // to a peer: a journal.Seal, as JSON, that it may reuse
 	// Checkpoint goes to a peer, which may have to take the rehearsal over, or comes from the worker of a Whole.
 	Checkpoint *Checkpoint
@@ -124,8 +125,8 @@ type Order struct {
 	Aside bool
 	// Claim, unless it names no run, is the one under which the order is given.
 	Claim journal.Claim
-	// Keep asks for the verdict blocks to be stored.
-	Keep bool
+	// Keep asks for the verdict blocks to be stored. Presumed has that wait for a Final.
+	Keep, Presumed bool
 	// Blobs, which may be left out, are the plan and the manifest. They spare a worker two round trips.
 	Blobs [][]byte
 	// Task is a round of a rehearsal, and Key the hash of that and the inputs.

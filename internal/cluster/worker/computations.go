@@ -67,6 +67,7 @@ type computation struct {
 	shards int
 	// mostAtOnce, unless zero, bounds the shards of a piece.
 	mostAtOnce int
+	presumed   presumedBlocks
 
 	done   chan struct{}
 	answer link.Answer // set before done is closed, as is err

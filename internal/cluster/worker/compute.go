@@ -28,6 +28,9 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 	if assign.Whole != nil {
 		return w.rehearse(ctx, assign, attempt)
 	}
+	if assign.Keep && !assign.Presumed { // A lost leader may have presumed the same task.
+		defer w.keepPresumed(assign.Key)
+	}
 	return w.computations.answer(ctx, assign, attempt, w.compute)
 }
 
@@ -149,6 +152,9 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 	options.Yield = func() { t.job.yield(ctx) }
 	if t.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
+	}
+	if t.Keep && t.Presumed {
+		options.Keep = t.presumed.add
 	}
 	began := time.Now()
 	result, err := job.Compute(ctx, t.Task.Task, engine.Range(shards), options)

@@ -193,6 +193,8 @@ func (w *Worker) receive(m link.Message) {
 	switch {
 	case m.Blob != nil:
 		w.inputs.deliver(m.Blob)
+	case m.Final != "":
+		w.keepPresumed(m.Final)
 	case m.Release != nil:
 		w.engaged.Store(false)
 		w.computations.release(*m.Release)

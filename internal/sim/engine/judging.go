@@ -26,17 +26,12 @@ func (c *confirmation) judgeAhead(g *guess) {
 		return
 	}
 	phases, isOver := min(p.phases(), c.trials[len(c.trials)-1].phase+1), p.finished() == p.phases()
-	soFar := c.Job.outcome(p).upTo(phases)
 	switch {
 	case isOver && g.wanted:
 	case !c.hasIdle(2), p.finished() < phases && !p.Settled:
 		return
 	}
-	for phase := p.finished(); phase < phases; phase++ {
-		soFar.Shares[phase] = load.PlayedOut(soFar.Shares[phase])
-		soFar.Played[phase] = &playedPhase{Events: p.Legs[len(p.Legs)-1].Next.Play.Events, Dropped: true}
-	}
-	c.judge(p.Lottery, soFar)
+	c.judge(p.Lottery, c.Job.playedOut(p, phases))
 }
 
 // judge has the outcome of a play judged, unless that is under way.

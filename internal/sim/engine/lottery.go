@@ -215,14 +215,16 @@ func (h *holding) playPhase(ctx context.Context) error {
 }
 
 // tell gives the audience the play as it stands, if that is due. Other lotteries wait for the first further one to
-// drop a query, and the rehearsal for it to settle.
+// drop a query, and the rehearsal for it, or the records', to settle.
 func (h *holding) tell() {
 	const mostNews = 4
 	p := h.play
 	now := outlook{dropped: p.Dropped()}
 	now.settled = now.dropped && p.Reached-p.Stirred > h.Job.root.Sets[h.Job.root.SetAt(p.Reached)].TTL &&
 		slices.Min(append([]int64{keyset.Never}, h.order.ShortFrom[2+h.Phase:]...)) == keyset.Never
-	isNews := h.order.Lottery.Number == 1 && h.news < mostNews && now != h.outlook
+	isNews := h.order.Lottery.Number == 1 && now != h.outlook ||
+		h.order.Lottery.Number == 0 && now.settled != h.outlook.settled && !h.Job.isSmall()
+	isNews = isNews && h.news < mostNews
 	if isNews {
 		h.news, h.outlook = h.news+1, now
 	}
