@@ -104,6 +104,7 @@ func usableThreads(status *link.Status) int {
 func (c *Coordinator) update(m *member, status *link.Status) {
 	m.status, c.routes = *status, nil
 	c.hear(m)
+	c.pool.SetStolen(m.id, status.Stolen)
 	c.pool.Engage(m.id, engagedThreads(status))
 	c.pool.Update(m.id, usableThreads(status), status.Held)
 }

@@ -55,7 +55,7 @@ func choose(members []*member, held map[*member]int, shards int, priority Priori
 		order := cmp.Compare(held[a]*b.threads, held[b]*a.threads)
 		if few {
 			order = cmp.Or(order, cmp.Compare(a.loadUpTo(priority)*b.threads, b.loadUpTo(priority)*a.threads),
-				cmp.Compare(a.shunned, b.shunned))
+				cmp.Compare(a.shunned, b.shunned), cmp.Compare(a.tenthsStolen, b.tenthsStolen))
 		}
 		return order
 	})

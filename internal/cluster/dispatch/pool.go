@@ -124,16 +124,17 @@ type Stats struct {
 }
 
 type member struct {
-	id      MemberID
-	relay   bool
-	threads int
-	engaged int                 // threads
-	heard   int                 // tick
-	shunned int                 // until this tick
-	load    [Unattended + 1]int // shards it is working on, by priority
-	wholes  int                 // Whole rounds that it holds
-	gone    bool
-	held    Holdings
+	id           MemberID
+	relay        bool
+	threads      int
+	engaged      int                 // threads
+	heard        int                 // tick
+	shunned      int                 // until this tick
+	load         [Unattended + 1]int // shards it is working on, by priority
+	wholes       int                 // Whole rounds that it holds
+	gone         bool
+	tenthsStolen int
+	held         Holdings
 }
 
 func (m *member) loadUpTo(priority Priority) (shards int) {

@@ -6,6 +6,9 @@ package dispatch
 // Engage says how many of a member's threads have troupes, and no core to spare beside them.
 func (p *Pool[R]) Engage(id MemberID, threads int) { p.byID[id].engaged = threads }
 
+// SetStolen takes the part of a worker's time that its host takes away. Work that is not for all goes to the steadiest.
+func (p *Pool[R]) SetStolen(id MemberID, part float64) { p.byID[id].tenthsStolen = int(10 * part) }
+
 // CanSpareCrews reports whether a round that goes Aside would have at least half of the threads.
 func (p *Pool[R]) CanSpareCrews() bool {
 	engaged := 0

@@ -69,3 +69,12 @@ func TestARoundAsideLeavesTheCrewsAlone(t *testing.T) {
 	}
 	w.await(w.pool.Start(Round{Shards: thousand, Urgent: true, Aside: true}), thousand)
 }
+
+func TestAFewShardsGoToTheSteadiest(t *testing.T) {
+	w := newWorld(t, 3, 1, 1)
+	w.pool.SetStolen(w.workers[0].id, 0.25)
+	w.await(w.pool.Start(Round{Shards: Range{0, 2}}), Range{0, 2})
+	if len(w.assigned) != 2 || w.assigned[0].Member == w.workers[0].id {
+		t.Errorf("got %+v", w.assigned)
+	}
+}
