@@ -159,6 +159,9 @@ func (c *Company) take(x *exchange, p *part) {
 			s.cast = true
 			x.note(s, p.slips[i].Held)
 		}
+		if x.cue.Early != nil && !x.cue.Afresh && x.packed != nil { // Afresh, the round would outlast a void answer.
+			x.cue.Early(p.answer)
+		}
 	}
 }
 

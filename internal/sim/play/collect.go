@@ -8,29 +8,39 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// collect adds up the troupes' answers.
-func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) (troupe.Findings, int) {
-	const worthSharing = 1 << 13
+// manyPoints are worth sharing among threads.
+const manyPoints = 1 << 13
+
+// collect takes a round's answers, of which the rest have yet to be added up.
+func (p *Play) collect(cue *troupe.Cue, answers, rest []*troupe.Answer) (troupe.Findings, int) {
 	found, points := cue.NoFindings(), 0
 	p.unknown, p.ration = 0, troupe.MostRation
 	for _, a := range answers {
 		p.ration = min(p.ration, a.Ration)
 		found.Add(&a.Findings)
 		p.unknown, points = p.unknown+a.Unknown, points+a.Points()
+	}
+	p.addUp(rest)
+	p.team.ForIf(points > manyPoints, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
+	return found, points
+}
+
+// addUp does so with the points of some answers, and releases those.
+func (p *Play) addUp(answers []*troupe.Answer) {
+	points := 0
+	for _, a := range answers {
+		points += a.Points()
 		for _, list := range a.Bounds {
 			for _, point := range list {
 				p.sites[point.Site()].pageAt(int64(point.At)).boundSteps[point.Way()/load.OverTCP] += point.Amount
 			}
 		}
 	}
-	many := points > worthSharing
-	p.team.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
-	p.team.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
-	p.team.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
+	p.team.ForIf(points > manyPoints, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
+	p.team.ForIf(points > manyPoints, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
 	for _, a := range answers {
 		a.Release()
 	}
-	return found, points
 }
 
 // A tray holds the tries that the beats of one stripe add to the blocks of each.

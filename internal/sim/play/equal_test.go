@@ -44,10 +44,11 @@ func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Co
 }
 
 // company returns a cast of troupes that share only encoded messages. Now and then it loses one, leaves
-// them no ration, or gives them time to get ahead.
+// them no ration, gives them time to get ahead, or hands an answer in early.
 func company(config troupe.Config, random *rand.Rand) play.Cast {
 	shards := config.Roster.Shards()
 	troupes, rounds := make([]*troupe.Troupe, min(shards, 1+random.IntN(3))), 0
+	timing := rand.New(rand.NewPCG(uint64(shards), uint64(len(troupes))))
 	return func(ctx context.Context, sent *troupe.Cue) (answers []*troupe.Answer, err error) {
 		var cue troupe.Cue
 		must.Have(0, cue.UnmarshalBinary(must.Have(sent.MarshalBinary())))
@@ -66,6 +67,9 @@ func company(config troupe.Config, random *rand.Rand) play.Cast {
 			}
 			answers = append(answers, new(troupe.Answer))
 			must.Have(0, answers[i].UnmarshalBinary(must.Have(must.Have(troupes[i].Follow(ctx, &cue)).MarshalBinary())))
+			if timing.IntN(2) == 0 {
+				sent.Early(answers[i])
+			}
 			troupes[i].GetAhead([]int{0, 1, math.MaxInt}[random.IntN(3)])
 		}
 		rounds++

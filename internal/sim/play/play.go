@@ -62,6 +62,7 @@ type Play struct {
 	staff  staff
 	team   *parallel.Team
 	trays  [troupe.Stripes]tray
+	intray intray
 	// stale holds the blocks that the last cue has corrected.
 	stale []*block
 	// atRisk is room for the tickets that each page calls for.
@@ -84,7 +85,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
 		ration: troupe.MostRation,
 	}
-	p.Shares.Lottery = lottery
+	p.Shares.Lottery, p.intray.addUp = lottery, p.addUp
 	p.beginWithThreads()
 	stage.expectMemory()
 	for number := range stage.Schedule.Sites {
@@ -141,14 +142,19 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.until = until
 	cue := p.nextCue(until)
 	var answers []*troupe.Answer
-	err := p.team.TryIf(cue.Ahead-p.Reached > worthSharing, 2, func(i int) (err error) {
+	cue.Early = p.intray.put
+	err := p.team.TryIf(cue.Ahead-p.Reached > worthSharing || p.pace.idle > 0, 2, func(i int) (err error) {
 		if i == 0 {
 			answers, err = p.Cast(ctx, cue)
 		} else {
 			p.settle(p.frontier, budget, func() { p.build(cue) })
+			if p.Reached == p.frontier {
+				p.intray.open()
+			}
 		}
 		return err
 	})
+	rest := p.intray.close(answers)
 	p.Rounds++
 	p.afresh = errors.Is(err, ErrRecast)
 	if p.afresh {
@@ -158,7 +164,7 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	if err != nil {
 		return err
 	}
-	found, points := p.collect(cue, answers)
+	found, points := p.collect(cue, answers, rest)
 	p.pace.adapt(cue, &found, points)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips

@@ -26,6 +26,8 @@ type Cue struct {
 	Sites     []Orders
 	// Team may be nil. It has the threads of a troupe in the leader's process, and does not travel.
 	Team *parallel.Team
+	// Early may be nil, and does not travel. It takes an answer that will be among those of the round, unless that fails.
+	Early func(*Answer)
 }
 
 // Foresight returns how far its guesses may call for tickets, given the TTL.
