@@ -28,7 +28,7 @@ func (c *Coordinator) spread(ctx context.Context, order link.Order) {
 	for by, seats := range groups {
 		part := order
 		part.Cue = new(*order.Cue)
-		part.Cue.Seats, part.Cue.Near = seats, order.Cue.Near && by.peer == nil
+		part.Cue.Seats = seats
 		gathering.Go(func() {
 			if by.peer != nil {
 				if _, err := callWhile(ctx, by.heard, by.peer.link, "", part); err == nil || ctx.Err() != nil {

@@ -23,6 +23,8 @@ const (
 	leastSpeed = 0.4
 	// mostReserves is how many idle workers a conductor is told of, in case it loses one of its crew.
 	mostReserves = 6
+	// For more than mostNear workers, a hop costs less than one coordinator's cueing them all and adding them up.
+	mostNear = 32
 )
 
 // siblings lists the plays of one's rehearsal, with itself. The lock is held.
@@ -54,7 +56,9 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		workers := min((wanted-1)/candidates[first].Threads+1, len(candidates))
 		if podium := strongerPodium(c.podiums(p), candidates[first], workers, p.shards); podium != nil {
 			p.conductor, p.onPodium = podium.Instance, true
-			sortCandidates(candidates, podium.Coordinator)
+			if workers <= mostNear {
+				sortCandidates(candidates, podium.Coordinator)
+			}
 		} else {
 			candidates[0], candidates[first] = candidates[first], candidates[0]
 			p.conductor = candidates[0].Instance

@@ -39,7 +39,7 @@ type arrival struct {
 func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 	arrivals := make(chan arrival, len(cue.Seats))
 	var adding atomic.Bool
-	adding.Store(!cue.Near && len(cue.Seats) >= FewestSummed)
+	adding.Store(len(cue.Seats) >= FewestSummed)
 	for _, seat := range cue.Seats {
 		go func() {
 			a := race(ctx, cue, seat, ask)

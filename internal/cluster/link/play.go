@@ -72,8 +72,6 @@ type Cue struct {
 	// Seat is set on its way to a worker, and Seats on its way to the coordinators that gather their answers.
 	Seat
 	Seats []Seat
-	// Near says that the conductor is in the gatherer's process, where a sum would save it nothing.
-	Near bool
 	// Hear takes the parcels of Seats while the call lasts, and must not block. A link carries them back to it.
 	Hear func(*Parcel)
 }

@@ -36,7 +36,7 @@ func (p *play) Far(ctx context.Context, cue *link.Cue, afresh bool) error {
 	if !afresh {
 		order = link.Order{Priority: order.Priority} // The seats know the rest.
 	}
-	order.Cue, cue.Near = cue, p.node.Podium
+	order.Cue = cue
 	_, err := p.call(ctx, "", order)
 	return err
 }
