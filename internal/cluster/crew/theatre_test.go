@@ -275,6 +275,8 @@ func (th *theatre) perform(before func(frontier int64)) (time.Duration, error) {
 	for cue := (troupe.Cue{Afresh: true}); cue.Frontier < exchanges; {
 		th.change(func() { before(cue.Frontier) })
 		time.Sleep(th.between)
+		var heard []*troupe.Answer
+		cue.Early = func(a *troupe.Answer) { heard = append(heard, a) }
 		answers, err := company.Cast(th.t.Context(), new(cue))
 		cue.Afresh = errors.Is(err, play.ErrRecast)
 		if cue.Afresh {
@@ -283,6 +285,9 @@ func (th *theatre) perform(before func(frontier int64)) (time.Duration, error) {
 		}
 		if err != nil {
 			return 0, err
+		}
+		if slices.ContainsFunc(heard, func(a *troupe.Answer) bool { return !slices.Contains(answers, a) }) {
+			th.t.Fatalf("at %d, an early answer has become void", cue.Frontier)
 		}
 		th.checkOnce(answers, cue.Frontier)
 		cue.Frontier++

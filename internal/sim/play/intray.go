@@ -53,7 +53,8 @@ func (in *intray) close(answers []*troupe.Answer) []*troupe.Answer {
 	}
 	if taken := in.taken; len(taken) > 0 {
 		in.taken = nil
-		return slices.DeleteFunc(slices.Clone(answers), func(a *troupe.Answer) bool { return slices.Contains(taken, a) })
+		isTaken := func(a *troupe.Answer) bool { return slices.Contains(taken, a) }
+		return slices.DeleteFunc(slices.Clone(answers), isTaken)
 	}
 	return answers
 }

@@ -26,7 +26,7 @@ type Cue struct {
 	Sites     []Orders
 	// Team may be nil. It has the threads of a troupe in the leader's process, and does not travel.
 	Team *parallel.Team
-	// Early may be nil, and does not travel. It takes an answer that will be among those of the round, unless that fails.
+	// Early may be nil, and does not travel. It takes an answer that will be among the round's, unless that fails.
 	Early func(*Answer)
 }
 
