@@ -50,8 +50,8 @@ func (c *Coordinator) play(
 	defer c.changePlays(func() {
 		c.plays = slices.DeleteFunc(c.plays, func(other *ledPlay) bool { return other == p })
 	})
-	if p.shards >= fewestShardsShared && p.lottery.Number > 0 {
-		parallel.Sleep(ctx, 2*link.Redial) // Plays that are begun together must know of each other.
+	if p.shards >= fewestShardsShared && (p.lottery.Number > 0 || c.abreast(order, p.shards, false) > 1) {
+		parallel.Sleep(ctx, time.Duration(p.turn())*link.Redial)
 	}
 	tell := audience.Tell
 	audience.Tell = func(told *engine.Play) {

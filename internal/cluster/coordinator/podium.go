@@ -76,7 +76,7 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 	if p.workersOnly || p.failures > 0 {
 		return nil
 	}
-	theft := c.usualTheft()
+	theft := c.theft()
 	for m, node := range c.livePodiums {
 		podium := candidate{Node: *node, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
 		podium.plays, podium.rank = len(node.Conducts), theft.ofPodium(node.Stolen)

@@ -43,7 +43,6 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		return brief
 	}
 	candidates, wanted := c.candidates(p), c.threadsWanted(p)
-	putUpWithStalls(candidates, wanted)
 	begun := p.conductor != ""
 	threads, lack := 0, int64(p.shards)*bytesPerShard
 	for _, w := range candidates {
@@ -69,7 +68,8 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
 		hand.Coordinator, hand.Memory = w.Coordinator, w.Memory
 		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed && !w.stalls
-		quickens := threads+w.Threads/2 < wanted && (useful && (w.plays == 0 || !begun) || p.failures > 0)
+		free := w.plays == 0 || !begun && (!w.withSibling || 2*threads < wanted)
+		quickens := threads+w.Threads/2 < wanted && (useful && free || p.failures > 0)
 		switch {
 		case slices.Contains(p.crew, w.Instance):
 		case quickens || lack > 0 || len(p.crew) == 0:
@@ -77,7 +77,8 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
 		case useful && w.plays == 0 && len(p.crew) > 1 && len(brief.Reserves) < mostReserves:
 			brief.Reserves = append(brief.Reserves, hand)
-		case useful && w.maySpare() && len(brief.Spares) < len(brief.Hired) && len(p.crew) > 1 && !begun:
+		case useful && w.maySpare() && len(brief.Spares) < len(brief.Hired) && len(p.crew) > 1 && !begun &&
+			p.turn() < lastTurn:
 			brief.Spares, p.spares = append(brief.Spares, hand), append(p.spares, w.Instance)
 		}
 	}
@@ -121,8 +122,8 @@ type candidate struct {
 	plays, booked int
 	// stalls is set if its host takes far more of its time than is usual.
 	stalls bool
-	// spare is set if a play has been offered it as one.
-	spare bool
+	// spare is set if a play has been offered it as one, and withSibling if it is in a crew of the same rehearsal.
+	spare, withSibling bool
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
 }
@@ -130,31 +131,33 @@ type candidate struct {
 // candidates lists them, the best first. The lock is held.
 func (c *Coordinator) candidates(p *ledPlay) (all []candidate) {
 	booked, seen := map[string]int{}, map[string]bool{}
-	spare := map[string]bool{}
+	spare, withSibling := map[string]bool{}, map[string]bool{}
 	for _, other := range c.plays {
 		for _, instance := range other.crew {
 			booked[instance]++
+			withSibling[instance] = withSibling[instance] || other.order.Inputs == p.order.Inputs
 		}
 		for _, instance := range other.spares {
 			spare[instance] = true
 		}
 	}
 	seed := xxh3.HashString(p.key)
-	theft, onTheWay := c.usualTheft(), map[string]float64{}
+	theft, onTheWay := c.theft(), map[string]float64{}
 	for _, podium := range c.livePodiums {
 		onTheWay[podium.Name] = podium.Stolen
 	}
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: *node, speed: c.speeds.of(node.Instance), lot: xxh3.HashStringSeed(node.Instance, seed)}
 		w.rank, w.spare = math.Exp(c.speeds[w.Instance]), spare[w.Instance]
-		if w.spare { // It gives way, but only if nobody else will do.
+		w.withSibling = withSibling[w.Instance]
+		if w.spare && !isLongest(p.lottery) { // It gives way, but only to the longest play or if nobody else will do.
 			w.rank /= 2
 		}
 		if !m.peer {
 			w.Coordinator = c.node.Name
 		}
 		w.rank *= theft.ofWorker(w.Stolen, onTheWay[w.Coordinator])
-		w.stalls = theft.stalls(w.Stolen)
+		w.stalls = w.Stolen > theft.tolerated
 		w.plays, w.booked = max(booked[w.Instance], w.Plays), booked[w.Instance]
 		if slices.Contains(p.crew, w.Instance) {
 			w.plays, w.booked = max(w.plays-1, 0), max(w.booked-1, 0)

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/load"
 )
 
 func TestTheWorkerWithTheMostIdlePowerConducts(t *testing.T) {
@@ -45,6 +47,30 @@ func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
 	} {
 		if got := strongerPodium([]candidate{c.podium}, c.worker, c.workers, shards) != nil; got != c.want {
 			t.Errorf("%s: the podium conducts: %t", name, got)
+		}
+	}
+}
+
+func TestLotteriesDivideTheThreads(t *testing.T) {
+	four := []load.Lottery{{}, {Number: 1, Most: true}, {Number: 2}, {Number: 3, Most: true}}
+	for _, c := range []struct {
+		all           []load.Lottery
+		width, useful int
+		want          []int
+	}{
+		{four[:1], 32, 64, []int{32}},
+		{four[:1], 96, 64, []int{64}},
+		{four[:2], 96, 64, []int{48, 48}},
+		{four[1:], 96, 64, []int{48, 16, 32}},
+		{four, 480, 120, []int{120, 180, 60, 120}},
+		{four, 1000, 120, []int{120, 180, 120, 180}},
+	} {
+		var got []int
+		for _, own := range c.all {
+			got = append(got, threadsFor(own, c.all, c.width, c.useful))
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%v get %v of %d threads, want %v", c.all, got, c.width, c.want)
 		}
 	}
 }

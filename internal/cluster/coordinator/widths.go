@@ -1,11 +1,17 @@
 package coordinator
 
-import "halvard.example/rollcall/internal/cluster/link"
+import (
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/load"
+)
 
 // Each further troupe adds to what the conductor must take in, and each exchange waits for the slowest. So a play gets
 // usualThreads, and more only if each would have over mostPerThread shards, or if the quickest part of the cluster has
 // more. See journal/scheduler-on-machines.md.
-const usualThreads, mostPerThread, fewestPerThread, quickestOneIn = 64, 16, 4, 4
+const usualThreads, mostPerThread, fewestPerThread, quickestOneIn = 64, 16, 8, 4
 
 // usefulThreads returns the most that make a play quicker. The lock is held.
 func (c *Coordinator) usefulThreads(shards int) int {
@@ -36,30 +42,65 @@ func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 	return max(min(plays, int(memory/(int64(shards)*bytesPerShard+1))), 1)
 }
 
-// threadsWanted gives the records' play all that it can use. The others share the rest, and one with the most load
-// counts twice. The lock is held.
+// threadsWanted is called with the lock held.
 func (c *Coordinator) threadsWanted(p *ledPlay) int {
-	width, useful := c.machine.Width(p.order.Claim.Run), c.usefulThreads(p.shards)
-	switch {
-	case p.failures > 0:
+	useful := c.usefulThreads(p.shards)
+	if p.failures > 0 {
 		return useful << min(2*p.failures, 20)
-	case p.lottery.Number == 0:
-		return min(useful, width)
 	}
-	parts := 0
+	var all []load.Lottery
 	for _, other := range c.siblings(p) {
-		if other.lottery.Number == 0 {
-			width -= useful
-		} else {
-			parts += other.parts()
-		}
+		all = append(all, other.lottery)
 	}
-	return min(useful, width*p.parts()/parts)
+	width := math.Round(float64(c.machine.Width(p.order.Claim.Run)) * c.theft().steady)
+	return threadsFor(p.lottery, all, int(width), useful)
 }
 
-func (p *ledPlay) parts() int {
-	if p.lottery.Most {
+// threadsFor divides some among the lotteries of a rehearsal. The records' comes first, since a no-go waits for it
+// alone. But a go waits longest for that with the most load, which has twice the work. The others get what is left.
+func threadsFor(own load.Lottery, all []load.Lottery, width, useful int) int {
+	records, parts := min(useful, width), 0
+	if slices.ContainsFunc(all, isLongest) {
+		records = min(records, width/2)
+	}
+	if own.Number == 0 {
+		return records
+	}
+	for _, other := range all {
+		if other.Number == 0 {
+			width -= records
+		} else {
+			parts += partsOf(other)
+		}
+	}
+	if own.Most {
+		useful += useful / 2
+	}
+	return min(useful, width*partsOf(own)/parts)
+}
+
+func partsOf(l load.Lottery) int {
+	switch {
+	case isLongest(l):
+		return 3
+	case l.Most:
 		return 2
 	}
 	return 1
+}
+
+// isLongest reports whether it is the first with the most load. Later ones pass over the calm that this has found.
+func isLongest(l load.Lottery) bool { return l.Most && l.Number == 1 }
+
+// Plays that are begun together must know of each other, and then hire in turn.
+const lastTurn = 3
+
+func (p *ledPlay) turn() int {
+	switch {
+	case p.lottery.Number == 0:
+		return 1
+	case isLongest(p.lottery):
+		return 2
+	}
+	return lastTurn
 }
