@@ -1,7 +1,6 @@
 package population
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -180,8 +179,7 @@ func seenInPlace(b *Behaviour) keyset.Keys {
 	if !b.Observed {
 		return 0
 	}
-	keys, _ := b.Stored()
-	keys = cmp.Or(keys, b.Anchors)
+	keys, _ := b.Observation(len(b.SeenBefore)).Shown()
 	if b.Updates != Automatic || b.State != Kept {
 		keys &= b.Anchors
 	}

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
@@ -214,8 +213,8 @@ func (l *life) becomeAsSeen(look population.Observation) bool {
 func (l *life) withPromisedKeys(look population.Observation) *population.Observation {
 	for _, m := range l.Mends {
 		if !look.Observed && m.At <= look.At && m.Keys != 0 {
-			accepted, _ := look.Stored()
-			promised := population.Learned{Key: cmp.Or(accepted, look.Anchors) | m.Keys, PendingSince: keyset.Always}
+			trusted, _ := look.Shown()
+			promised := population.Learned{Key: trusted | m.Keys, PendingSince: keyset.Always}
 			look.Learned = append(slices.Clone(look.Learned), promised)
 		}
 	}

@@ -125,10 +125,7 @@ func (r *resolver) settings(now int64) *settings {
 
 // stored returns the keys of a state that it is given. If that lists no accepted key, the image says what is trusted.
 func (r *resolver) stored(state *population.Observation) []storedKey {
-	accepted, pending := state.Stored()
-	if accepted == 0 {
-		accepted = state.Anchors &^ pending
-	}
+	accepted, _ := state.Shown()
 	var stored []storedKey
 	for _, l := range state.Learned {
 		if l.Key&accepted == 0 {

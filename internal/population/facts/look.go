@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 
+	"halvard.example/rollcall/internal/population/life"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -25,7 +26,7 @@ func (w *World) newLook(e event, anchors, learned string) look {
 	l.trusted = l.accepted
 	if l.accepted == 0 {
 		image, plain := w.anchors(anchors)
-		l.trusted, l.drawn = image, l.drawn || !plain
+		l.trusted, l.drawn = life.Trusted(image, l.accepted, l.pending), l.drawn || !plain
 	}
 	return l
 }

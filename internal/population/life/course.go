@@ -92,8 +92,8 @@ func (b *Behaviour) SettledAfter(second int64, t *keyset.Timeline) int64 {
 	seen, had := b.NextSeen(second), t.InitialSigners
 	for i := range len(b.SeenBefore) + 1 {
 		o := b.Observation(i)
-		if accepted, _ := o.Stored(); (!o.Observed || o.At < second) && (b.Updates != Automatic || o.HasLearned) {
-			had = t.InitialSigners | cmp.Or(accepted, o.Anchors)
+		if (!o.Observed || o.At < second) && (b.Updates != Automatic || o.HasLearned) {
+			had = t.InitialSigners | b.KeysShown(o, t)
 		}
 	}
 	var published, revoked keyset.Keys

@@ -24,7 +24,7 @@
 //	the zone's other data    data, denials, zone
 //	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
 //	what people do and see   upkeep, helper, late_repair, mend, pause, evidence, snapshot
-//	what cannot be known     doubt, race, lapse, lingering, untimed*
+//	what cannot be known     doubt, race, jitter, lapse, lingering, untimed*
 //	the records              account*
 //	layouts and the origin   layout, begin, prelude
 //	load and overload        path, tries, attempt, wait, flood, wire, relays, denials_load, runner*

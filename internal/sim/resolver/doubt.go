@@ -151,19 +151,24 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	}
 	mayMiss := f.mayMiss || f.mayGetNoSoundSet() || r.cache.scrubbed
 	mayNotVerify := mayMiss || f.risks&lackOfKey != 0
-	if u.keys() == 0 && !mayNotVerify {
+	unsettled := known&^before.Trusted|u.keys() != 0
+	byLuck := known&r.evidence.overlooked != 0 || unsettled && r.cachesMayDiffer(now)
+	r.evidence.overlooked &^= known
+	if u.keys() == 0 && !mayNotVerify && !byLuck {
 		return
 	}
 	u.settle(^known)
 	switch {
-	case mayNotVerify || root.SignersOf(set)&before.Trusted&^u.keys() == 0:
+	case mayNotVerify || byLuck || root.SignersOf(set)&before.Trusted&^u.keys() == 0:
 		if added := known&^before.Trusted&^before.Pending | r.store.Pending&^before.Pending; added != 0 {
 			u.begun, u.until = u.begun|added, 0
 		}
 		if mayMiss || !r.profile.PromotesUnverified {
 			u.ended |= r.store.Trusted &^ before.Trusted
 		}
-		r.blame.missed |= u.keys()
+		if mayNotVerify {
+			r.blame.missed |= u.keys()
+		}
 		u.opaque = u.keys() != 0 && (u.opaque || f.above.Doubt == verdict.Opaque)
 	case !timely || !r.store.Verifies(set):
 	default:

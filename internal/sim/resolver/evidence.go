@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -28,8 +27,10 @@ type evidence struct {
 	awaited, open bool
 	// assumed is set while its cached set rests on the assumption, or on keys that are unsure.
 	assumed bool
-	// learns is set if it follows RFC 5011 before the observation, and sight is that of the observation.
-	learns bool
+	// overlooked holds the new keys that a probe has brought, although it is then seen without them. So that probe
+	// came at another hour, and so may the one at which it does see them.
+	overlooked keyset.Keys
+	// sight is that of the observation.
 	sight  Sight
 	unsure unsure
 }
@@ -64,18 +65,13 @@ func (r *Resolver) awaitEvidence(now int64) {
 		}
 	}
 	r.evidence.open = !stuck || b.State == population.Lost && r.tracksKeys()
-	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
-	// Once it probes it goes on, and learnable hides what it must not learn. A probe can also meet a read-only disk.
-	probing := r.automatic && now > keyset.Always || b.TurnsReadOnly()
-	r.automatic = r.tracksKeys() && (hasLearnt || probing)
-	r.evidence.learns, r.blame.missed = r.automatic, ^observed
+	r.blame.missed = ^observed
 }
 
 // resumeEvidence leaves a resolver with just its image, as it starts or stops validating. It awaits observations only
 // while it validates.
 func (r *Resolver) resumeEvidence(now int64) {
 	r.evidence, r.looks = evidence{}, Looks{next: keyset.Never}
-	r.automatic = r.tracksKeys()
 	if now < r.behaviour.ObservedAt {
 		r.awaitEvidence(now)
 	}
@@ -83,10 +79,13 @@ func (r *Resolver) resumeEvidence(now int64) {
 	r.seed()
 }
 
-// learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack.
+// learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack, and the revocation
+// of those that it is seen to keep.
 func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
 	if r.evidence.awaited {
-		set.Published &= r.observedKeys() | r.store.Trusted | set.Revoked
+		kept := set.Revoked & r.observedKeys() & r.store.Trusted
+		set.Revoked, set.Signers = set.Revoked&^kept, set.Signers&^kept
+		set.Published = set.Published&(r.observedKeys()|r.store.Trusted|set.Revoked) | kept
 	}
 	return set
 }
@@ -97,6 +96,9 @@ func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	if r.automatic {
 		seen := r.learnable(*set)
 		r.observe(kind, &seen, got.timely, now)
+		if kind == Probe && got.timely && r.store.Verifies(set) {
+			r.evidence.overlooked |= set.Published &^ (seen.Published | r.World.InitialSigners)
+		}
 		r.store.Off = false // It may have had other anchors than those that were revoked.
 	}
 	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
@@ -129,25 +131,18 @@ func (r *Resolver) observedKeys() keyset.Keys {
 	return r.keysShown(r.behaviour.Observation(r.lookBy(r.looks.next)))
 }
 
-// keysShown returns the keys that an observation shows it to trust.
 func (r *Resolver) keysShown(o population.Observation) keyset.Keys {
-	switch accepted, _ := o.Stored(); {
-	case r.tracksKeys(): // A program that has a state ignores its image.
-		trusted, _ := o.Shown()
-		return trusted
-	case accepted != 0: // Fixed anchors are the image's, and it was seen to have no others than these.
-		return cmp.Or(accepted&(o.Anchors|r.behaviour.ImageAt(o.Anchors, o.At-1)), r.World.OtherKey())
-	}
-	return o.Anchors
+	return r.behaviour.KeysShown(o, r.World.Timeline)
 }
 
 // mayKeep returns the keys that it can hold from before the observation that it awaits, up to that.
-// One with a state may meanwhile have seen the initial signers revoked.
+// One whose state then has a new key may meanwhile have seen the initial signers revoked.
 func (r *Resolver) mayKeep() keyset.Keys {
 	switch {
 	case !r.evidence.awaited:
 		return ^keyset.Keys(0)
-	case r.automatic && r.behaviour.Observation(r.lookBy(r.looks.next)).HasLearned:
+	case r.automatic && r.observedKeys()&^(r.World.InitialSigners|r.World.OtherKey()) != 0 &&
+		r.behaviour.Observation(r.lookBy(r.looks.next)).HasLearned:
 		return r.observedKeys() | r.World.InitialSigners
 	}
 	return r.observedKeys()
@@ -269,16 +264,16 @@ func (r *Resolver) yetToBeSeenProbing(now int64) bool {
 
 // passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.
 func (r *Resolver) passObservation(now int64) (refuted bool) {
-	assumed := r.evidence.assumed
+	assumed, overlooked := r.evidence.assumed, r.evidence.overlooked
 	refuted = (assumed || r.store.Off) && root.SignersOf(r.World.SignedAt(now))&r.observedKeys() == 0
 	if now < r.behaviour.ObservedAt {
 		r.awaitEvidence(now)
 		r.evidence.assumed = assumed && refuted
 	} else {
 		r.evidence, r.looks = evidence{}, Looks{next: keyset.Never}
-		r.automatic = r.tracksKeys()
 	}
 	r.takeObserved(now)
+	r.evidence.overlooked = overlooked &^ (r.store.Trusted | r.store.Pending)
 	return refuted
 }
 

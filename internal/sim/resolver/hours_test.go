@@ -1,16 +1,14 @@
 package resolver_test
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
-
-var errValidates = errors.New("it validates")
 
 // knotsAfterSwitch counts the verdicts of some Knots, beside any cache. B is published on 11 January.
 func knotsAfterSwitch(t *testing.T, switched, cache, fields string) map[verdict.Verdict]int {
@@ -28,13 +26,6 @@ func knotsAfterSwitch(t *testing.T, switched, cache, fields string) map[verdict.
 	return counts
 }
 
-func anyValidates(counts map[verdict.Verdict]int) error {
-	if counts[verdict.Validates] == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w in %d of 50 draws", errValidates, counts[verdict.Validates])
-}
-
 // It probes daily at 18:00, the hour of its birth. If it is off by then, it first sees B only ten days before the switch.
 func TestALookKeepsTheHourOfTheProbes(t *testing.T) {
 	const look = ", observed_at: 2027-01-11T08:00:00Z, learned: [A]"
@@ -48,9 +39,9 @@ func TestALookKeepsTheHourOfTheProbes(t *testing.T) {
 	if got := offFrom("11T13", ""); got[verdict.Fails] != 50 {
 		t.Errorf("off before its probe, and never seen: %v", got)
 	}
-	t.Run("seen without the key", func(t *testing.T) {
-		known.Issue(t, anyValidates(offFrom("11T13", look)), errValidates)
-	})
+	if got := offFrom("11T13", look); got[verdict.Fails] != 50 {
+		t.Errorf("off before its probe, and seen without the key: %v", got)
+	}
 }
 
 // Its hold-down ends at 10:00 on 10 February. After an earlier switch, only a set that its Unbound still has from before
@@ -68,7 +59,73 @@ func TestACachesJitterSavesNoLateHoldDown(t *testing.T) {
 	if got := behindUnbound(early, ", {at: 2027-02-10T07:00:00Z}"); got[verdict.Fails] != 50 {
 		t.Errorf("the cache is sure to fetch in between: %v", got)
 	}
-	t.Run("the cache may fetch in between", func(t *testing.T) {
-		known.Issue(t, anyValidates(behindUnbound(early, "")), errValidates)
-	})
+	if got := behindUnbound(early, ""); got[verdict.Unknown] != 50 {
+		t.Errorf("the cache may fetch in between: %v", got)
+	}
+}
+
+// sincePublication returns the date so many hours after B's.
+func sincePublication(hours int) string {
+	return time.Date(2027, time.January, 11, hours, 30, 0, 0, time.UTC).Format(time.RFC3339)
+}
+
+// hardTime draws when a resolver that probes at some hour goes off for a month, if it does, and when the switch comes.
+func (d dice) hardTime(hour int) (offline, switched string) {
+	hour += d.between(-6, 6) + 24*d.IntN(2)
+	if d.IntN(2) == 0 {
+		return "", sincePublication(30*24 + hour)
+	}
+	return ", offline: [{at: " + sincePublication(hour) + ", for: 29d}]", "2027-02-20"
+}
+
+// The row's birth gives either the true hour of the probes, or one that the look refutes.
+func TestNoTrueLookClearsAFailureThatTheHourDecides(t *testing.T) {
+	failed, sound := 0, 0
+	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
+		d := dice{rand.New(rand.NewPCG(seed, 6020))}
+		hour := d.between(2, 23)
+		seen := d.between(1, hour-1)
+		offline, switched := d.hardTime(hour)
+		born := func(hour int) string { return "born: " + sincePublication(hour-96) + offline }
+		look := ", learned: [A], observed_at: " + strings.Replace(sincePublication(seen), ":30:", ":10:", 1)
+		truth := knotsAfterSwitch(t, switched, "", born(hour))
+		same, refuted := knotsAfterSwitch(t, switched, "", born(hour)+look),
+			knotsAfterSwitch(t, switched, "", born(d.IntN(seen))+look)
+		if same[verdict.Validates] > truth[verdict.Validates] || refuted[verdict.Validates] > truth[verdict.Validates] {
+			t.Errorf("case %d: %s%s gives %v, or %v with another hour, but without the look %v",
+				seed, born(hour), look, same, refuted, truth)
+		}
+		failed, sound = failed+truth[verdict.Fails], sound+min(same[verdict.Validates], refuted[verdict.Validates])
+	}
+	if min(failed, sound) < int(*propertyCases) {
+		t.Errorf("%d failures and %d sound ones are too few to show anything", failed, sound)
+	}
+}
+
+// Restarts shortly before both steps give the cache each hour that its jitter could.
+func TestAClientValidatesOnlyAtEveryHourOfACacheWithJitter(t *testing.T) {
+	failed, sound := 0, 0
+	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
+		d := dice{rand.New(rand.NewPCG(seed, 8051))}
+		hour := d.IntN(12)
+		offline, switched := d.hardTime(hour)
+		born := sincePublication(-d.between(24, 48))
+		caches := "{name: c, count: 1, software: unbound, anchors: [A, B], born: " + born + "%s}, "
+		upstream := d.oneOf("c", "c", "below")
+		client := "upstream: " + upstream + ", born: " + sincePublication(hour-96) + offline
+		caches += "{name: below, count: 1, software: powerdns, anchors: [A, B], upstream: c}, "
+		got, fails := knotsAfterSwitch(t, switched, fmt.Sprintf(caches, ""), client), 0
+		for before := 1; before < 12; before += 5 {
+			restarts := fmt.Sprintf(", restarts: [{at: %s}, {at: %s}]",
+				sincePublication(-before), sincePublication(29*24+d.IntN(12)))
+			fails += knotsAfterSwitch(t, switched, fmt.Sprintf(caches, restarts), client)[verdict.Fails]
+		}
+		if fails > 0 && got[verdict.Validates] > 0 {
+			t.Errorf("case %d: with the switch at %s, {%s} has %v, but fails at another hour", seed, switched, client, got)
+		}
+		failed, sound = failed+fails, sound+got[verdict.Validates]
+	}
+	if min(failed, sound) < int(*propertyCases) {
+		t.Errorf("%d failures and %d sound ones are too few to show anything", failed, sound)
+	}
 }

@@ -221,7 +221,7 @@ func (r *Resolver) install(install population.Install) {
 	case !r.life.born && (r.store.Seeded() || !r.automatic):
 		r.seed()
 	case r.automatic && r.profile.InstallsReseed:
-		r.storeKeys(install.Anchors)
+		r.storeKeys(install.Anchors & r.mayKeep())
 	}
 }
 

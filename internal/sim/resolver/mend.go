@@ -99,10 +99,9 @@ func (r *Resolver) carryOutMends(now int64) (restarts bool) {
 func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.Account.settle(r, now)
 	was, elapsed := r.behaviour, r.clock.elapsed(now)
-	jump, learning := r.clock.jump, r.automatic && r.evidence.awaited
+	jump := r.clock.jump
 	ahead := r.lastingError(now)
 	r.behave(b)
-	r.automatic = r.automatic || learning
 	r.clock.origin, r.clock.jump = r.clock.run(now)-elapsed, jump
 	if by := r.lastingError(now) - ahead; by > 0 {
 		r.setForward(by, now)

@@ -249,7 +249,6 @@ func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
 	if u.restart != never {
 		r.restarts.Seek(&r.Timers.Restart, now+1)
 	}
-	r.automatic = r.followsRFC5011()
 	if now >= r.freshStateAt {
 		r.freshStateAt = keyset.Never
 	}

@@ -216,7 +216,6 @@ func (r *Resolver) Land(start population.RestartCursor, s *Shape) {
 	r.assume(s, everywhere)
 	for now >= r.looks.next {
 		r.PassLook(&r.looks)
-		r.automatic = r.followsRFC5011()
 	}
 	r.scheduleLife(now)
 	r.Timers.Restart = start

@@ -85,11 +85,6 @@ func (r *Resolver) PassLook(l *Looks) (then Sight, ok bool) {
 	return then, !then.has(isOwn)
 }
 
-// followsRFC5011 returns what automatic must be, for a resolver that has been given the State of a Shape.
-func (r *Resolver) followsRFC5011() bool {
-	return r.tracksKeys() && (!r.evidence.awaited || r.evidence.learns)
-}
-
 // observations is room for those of a stand-in: the last, the awaited one, and the one after.
 type observations struct {
 	all     [3]population.Observation

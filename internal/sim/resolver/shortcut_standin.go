@@ -112,7 +112,6 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	r.clock.doubt, r.freshStateAt = int64(c.clockDoubt), keyset.Never
 	r.assumeUndated(part.Shape, everywhere)
 	r.store.StandIn(part.Shape.overdue)
-	r.automatic = r.followsRFC5011()
 	s.await(ahead, Sight{})
 	return r
 }

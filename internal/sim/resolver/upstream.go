@@ -75,6 +75,8 @@ type Inherited struct {
 	Unlearned verdict.CauseSet
 	// Roams is set if the cache may ask any root site, and Lags if it may first ask a cache that is silent.
 	Roams, Lags bool
+	// Jitter says for how long after a change of keys it is luck which set the cache holds.
+	Jitter jitter
 	// Unsigned is set if its replies may lack RRSIGs.
 	Unsigned bool
 	// OldData is set while it hands on zone data that no key of its set signs.
@@ -113,7 +115,7 @@ func (a *Inherited) join(b *Inherited) {
 	a.ChecksAll, a.RelaysRoot = a.ChecksAll || b.ChecksAll, a.RelaysRoot || b.RelaysRoot
 	a.NoTCP, a.OmitsCookies = a.NoTCP || b.NoTCP, a.OmitsCookies || b.OmitsCookies
 	a.MayRefuse, a.Unlearned = a.MayRefuse || b.MayRefuse, a.Unlearned|b.Unlearned
-	a.MayMixZSKs = a.MayMixZSKs || b.MayMixZSKs
+	a.MayMixZSKs, a.Jitter = a.MayMixZSKs || b.MayMixZSKs, max(a.Jitter, b.Jitter)
 	if a.Doubt != verdict.Opaque {
 		a.Doubt = cmp.Or(b.Doubt, a.Doubt)
 	}
@@ -231,6 +233,7 @@ func (r *Resolver) describeUpstream(s *UpstreamState) {
 	s.Roams, s.Sites = s.Roams || r.roams(), r.sites()
 	s.Unsigned, s.Thin = s.Unsigned || b.Unsigned, f.supply != supply{}
 	s.MaxReply, s.RepeatsFor = uint16(p.MaxReply), int32(p.RepeatsReplyFor)
+	s.Jitter = r.jitterAsCache()
 	s.Doubt, s.MayRefuse = verdict.NoCause, f.mayMiss || r.evidence.assumed && b.Strict
 	s.MayMixZSKs, s.MayRefuse = s.MayMixZSKs || r.mayMixZSKs(), s.MayRefuse || r.cache.scrubbed
 	if doubt := r.whyInDoubt(); p.ErraticAsCache {
