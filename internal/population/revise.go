@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -88,6 +89,8 @@ type reviser struct {
 
 	*reader
 	blobs *store.Writer
+	// book is that of the roster. Few revisions need it.
+	book func() (addressBook, error)
 	// inventory is that of the roster, or one empty chunk.
 	inventory []Chunk
 	revised   []revisedChunk
@@ -108,6 +111,7 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 		return nil, nil, err
 	}
 	v.blobs = store.NewWriter(v.from.chunks)
+	v.book = sync.OnceValues(func() (addressBook, error) { return v.from.addressBook(ctx, nil) })
 	layer, err := v.reviseChunks(ctx)
 	if err != nil {
 		return nil, nil, err

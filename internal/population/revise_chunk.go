@@ -99,6 +99,9 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventor
 	if slices.Equal(record.Facts, known.Facts) {
 		return nil
 	}
+	if err := v.reweighSignals(known, &record, &entry); err != nil {
+		return err
+	}
 	if entry.Whole {
 		entry.Facts = slices.Clone(record.Facts)
 	}

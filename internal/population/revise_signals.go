@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -270,6 +271,23 @@ func (m *signalMatcher) share(newcomer string) error {
 		if !slices.Equal(had, kept) {
 			m.copy(new(m.newcomers[newcomer]), id, heard)
 		}
+	}
+	return err
+}
+
+// reweighSignals takes from a resolver's shared signals the keys that its other facts no longer show it to have had.
+func (v *reviser) reweighSignals(known facts.Record, record *facts.Record, entry *store.Entry) error {
+	world := v.from.world
+	if v.carried != nil || !known.Exists() || !world.MayUndercutSignals(*record, entry.Facts, entry.Whole) {
+		return nil
+	}
+	book, err := v.book()
+	if err != nil {
+		return err
+	}
+	ids, err := book.rowsOf(&finder{roster: v.from, listed: true}, entry.ID)
+	if !areOne(ids) && !record.IsOnlySignals() {
+		record.Facts, entry.Whole = world.Reweighed(known, *record), true
 	}
 	return err
 }

@@ -1,12 +1,13 @@
 package population_test
 
 import (
-	"errors"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/plan"
 )
@@ -49,11 +50,35 @@ func TestALaterLookLetsNoSharedSignalGiveItsKey(t *testing.T) {
 }
 
 func TestASharedSignalLosesTheKeyOfARetractedLook(t *testing.T) {
-	kept := errors.New("the signal still gives the key")
-	var wrong error
 	files := []string{fixedRow, twinRow, lookWithK2, signalsHead + "K1 K2,80d", "-" + lookWithK2}
-	if trustsK2(after(t, strings.Join(files, "|")), "192.0.2.1:1") {
-		wrong = kept
+	same(t, false, trustsK2(after(t, strings.Join(files, "|")), "192.0.2.1:1"))
+}
+
+// Looks and signals come in any order, and some looks are retracted.
+func TestASharedSignalGivesNoKeyThatTheLastLookLacks(t *testing.T) {
+	outcomes := map[bool]int{}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 82))
+		var files, retractions []string
+		seen := false
+		for day := 50; day < 56; day++ {
+			keys := []string{"K1", "K1 K2", "K1 K2"}[random.IntN(3)]
+			look := fmt.Sprintf("id,anchors,observed_at\n192.0.2.1:1,%s,%dd", keys, day)
+			switch random.IntN(4) {
+			case 0:
+				files, seen = append(files, look), keys != "K1"
+			case 1:
+				files, retractions = append(files, look), append(retractions, "-"+look)
+			default:
+				files = append(files, fmt.Sprintf("%sK1 K2,%dd", signalsHead, day))
+			}
+		}
+		random.Shuffle(len(files), reflect.Swapper(files))
+		all := strings.Join(slices.Concat([]string{fixedRow, twinRow}, files, retractions), "|")
+		if trustsK2(after(t, all), "192.0.2.1:1") != seen {
+			t.Errorf("case %d: its last look has K2: %t, unlike the row after %q", seed, seen, all)
+		}
+		outcomes[seen]++
 	}
-	known.Issue(t, wrong, kept)
+	same(t, 2, len(outcomes))
 }

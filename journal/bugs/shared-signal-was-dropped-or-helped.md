@@ -10,6 +10,6 @@ Found by: a tester's cases on the real program (fixe-twins-drop-signal-of-stolen
 
 **Tests.** `internal/population/revise_signals_test.go`.
 
-**Still open.** The result is stored, so a shared signal keeps a key after the earlier look that showed it is retracted (`TestASharedSignalLosesTheKeyOfARetractedLook`, expected to fail). The cure is to store the signal whole, marked as shared, and to weigh it when the row is derived. That needs a new format.
+**A later fix.** The result is stored, so a shared signal kept a key after the earlier look that showed it was retracted. So it did if a look without the key arrived late. Such a change now weighs the row's signals again (`World.Reweighed`). The addresses are searched only if a retraction, or a look that lacks the key of a later signal, meets a row with signals. Storing the signal whole and weighing it as the row is derived was rejected: that derives the row once for each day of signals. What was taken does not return with a later look, which errs to the safe side. The tests are `TestASharedSignalLosesTheKeyOfARetractedLook` and the seeded `TestASharedSignalGivesNoKeyThatTheLastLookLacks`.
 
 **Cost.** Deriving a row does not know when a key is revoked. So where a key is stolen, healthy rows of one address that signal both keys after the switch are in doubt, unless their files have shown the new key. A late twin also takes back the good news of signals that came under the first row's full id.

@@ -98,3 +98,52 @@ func (w *World) SignalRows(signals Set) (rows []value.Row) {
 	}
 	return rows
 }
+
+// MayUndercutSignals reports whether a change can have taken a key from what a resolver was seen with before one of its
+// signals. added has the new facts, unless any was retracted.
+func (w *World) MayUndercutSignals(is Record, added Set, retracts bool) bool {
+	undercut := func(by *Fact) bool {
+		return slices.ContainsFunc(is.Facts, func(f Fact) bool {
+			if !f.isSignal() || f.Retracted || by == nil {
+				return f.isSignal() && !f.Retracted
+			}
+			shown, _ := w.anchors(f.Value)
+			isEarlier := !by.isDated() || by.Dates.upTo(f.Dates.Last()) != ""
+			return isEarlier && w.ofPlan(shown)&^w.newLook(event{}, by.Value, by.With).trusted != 0
+		})
+	}
+	if retracts {
+		return undercut(nil)
+	}
+	return slices.ContainsFunc(added, func(f Fact) bool { return f.isLook() && !f.isSignal() && undercut(&f) })
+}
+
+// Reweighed returns the facts of a record whose address is shared, with its signals as they count after a change.
+// One that did not count in full before that must have come under the resolver's own id, and stays.
+func (w *World) Reweighed(was, is Record) Set {
+	kept := slices.DeleteFunc(slices.Clone(is.Facts), func(f Fact) bool { return f.isSignal() && !f.Retracted })
+	for _, f := range is.Facts {
+		if !f.isSignal() || f.Retracted {
+			continue
+		}
+		shown, _ := w.anchors(f.Value)
+		shared := f
+		shared.Dates = ""
+		for _, heard := range w.Against(was, Set{f}) {
+			if held, _ := w.anchors(heard.Value); held == shown {
+				shared.Dates = heard.Dates
+			}
+		}
+		for _, heard := range w.Against(is, Set{shared}) {
+			if held, _ := w.anchors(heard.Value); held == shown {
+				heard.Value = f.Value
+			}
+			kept = kept.With(heard)
+		}
+		f.Dates = f.Dates.without(shared.Dates)
+		if f.Dates != "" {
+			kept = kept.With(f)
+		}
+	}
+	return kept
+}
