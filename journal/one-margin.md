@@ -25,7 +25,9 @@
 
 **Where the order still matters.** A saved lag outlasts any amendment, since only evidence lifts it. So a lag that was saved under a date with a thin margin stays when the step moves to a better date, while in the other order there is none. The seeded test therefore moves the step into a thinner margin and between equal ones, and not out of one.
 
-**Left open.** A jumping source that is not registered counts with the present mean users, which small newcomers lower: `TestNewcomersHideNoStrangersJump` is expected to fail. The mean at its most was rejected, since a record that began with three large rows would then object to any stranger. A lack is held against the first seed's forecast alone. The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80.
+**Strangers.** A jumping source that is not registered counts with [the mean at its most](bugs/newcomers-hid-a-strangers-jump.md).
+
+**Left open.** A lack is held against the first seed's forecast alone. The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80.
 
 **A wrong guess.** The first version of that test passed because its rows lacked `software`, so that every phase was `undecided`. It now counts how many records were open, turned and lagged.
 

@@ -55,6 +55,8 @@ type Look struct {
 	Sources int64 `json:"sources,omitempty"`
 	// Jumped names the blob in which a run keeps the addresses that jumped, so that the gate can weigh them again.
 	Jumped string `json:"jumped,omitempty"`
+	// Places says where the jumps of a departure were captured, each by its subfolder and its server's address.
+	Places []string `json:"places,omitempty"`
 }
 
 // Subject names what was looked at.
@@ -68,7 +70,8 @@ func (l Look) Subject() string {
 // Equal reports whether two looks are the same in every part.
 func (l Look) Equal(other Look) bool {
 	return l.Site == other.Site && l.At.Equal(other.At) && slices.Equal(l.Departures, other.Departures) &&
-		l.Unsure == other.Unsure && l.Sources == other.Sources && l.Jumped == other.Jumped
+		l.Unsure == other.Unsure && l.Sources == other.Sources && l.Jumped == other.Jumped &&
+		slices.Equal(l.Places, other.Places)
 }
 
 // DepartsLike reports whether two looks found the same departures.

@@ -14,6 +14,8 @@ type Stakes struct {
 	// Both count from the last step whose reason answered for a Thin margin.
 	Falls []Fall           `json:"falls,omitempty"`
 	Added map[uint64]int64 `json:"added,omitempty"`
+	// MeanUsers is the most that a mean resolver has had since then, before the last amendment.
+	MeanUsers int64 `json:"mean_users,omitempty"`
 	// Resettings is only in commands of format 6, and names blobs that must stay with them.
 	Resettings []Resetting `json:"resettings,omitempty"`
 }
@@ -46,6 +48,9 @@ type Thin struct {
 	Prolonged bool `json:"prolonged,omitempty"`
 }
 
+// MeanUsers returns those of a mean resolver, rounded up.
+func (r Run) MeanUsers() int64 { return (r.Users + r.Resolvers - 1) / max(r.Resolvers, 1) }
+
 // Add takes the users that an amendment has gained on one seed, or lost if they are negative.
 func (s *Stakes) Add(seed uint64, users int64) {
 	s.Added = with(s.Added, seed, s.Added[seed]+users)
@@ -59,7 +64,7 @@ func (l *Ledger) Stakes(name string) (*Stakes, error) {
 			return nil
 		}
 		stakes := &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}
-		stakes.Added = b.Stakes.Added
+		stakes.Added, stakes.MeanUsers = b.Stakes.Added, b.Stakes.MeanUsers
 		b.recallAdded(stakes)
 		return stakes
 	})
@@ -73,7 +78,7 @@ func (s *Stakes) AfterIrreversible(answered bool) *Stakes {
 	case answered:
 		return &Stakes{}
 	}
-	return &Stakes{Falls: s.Falls, Added: s.Added}
+	return &Stakes{Falls: s.Falls, Added: s.Added, MeanUsers: s.MeanUsers}
 }
 
 // FallsOn names the lists of the Falls on one seed.

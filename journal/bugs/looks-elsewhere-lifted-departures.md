@@ -12,4 +12,4 @@ Found by: two testers, with captures and servers of their own.
 
 **Cost.** If a large source that jumped, or a server that departed, is gone for good, the step needs a reason.
 
-**Left open.** Sites that share an address are not told apart. A source that sends no signals is taken for calm if it asks only once at another site, after the capture of its own has stopped: `TestOneQueryAtAnotherSiteLiftsNoJump` is expected to fail.
+**A later fix.** A source that sends no signals was taken for calm if it asked once at another site, after the capture of its own had stopped. A departure now saves its `places`: the subfolder and the server's address where each source was loudest. Its jumps stand until captures from all of those go on. Names without a letter do not count, so folders by date are one place. Sites that share both an address and a folder cannot be told apart. For them, a source must signal a signer, or be heard in two hours without a storm just before. That stops a stray query, but not a steady trickle. Counting only the queries since the last save was rejected, since a running `watch` saves more often than a healthy resolver asks. The tests are `TestOneQueryAtAnotherSiteLiftsNoJump` and the seeded `TestOnlyCapturesOfItsOwnSiteLiftAJump`. A repaired resolver without signals now lifts its jump up to three fetches later, and a site that is gone costs a reason.

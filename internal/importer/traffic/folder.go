@@ -36,6 +36,8 @@ type stamp struct {
 type counted struct {
 	stamp
 	capture.Summary
+	// folder is the subfolder that it lies in, without the parts that are only numbers or dates.
+	folder string
 	// steady is the time that it covers without stray dates.
 	steady capture.Coverage
 	// sources counts those that asked for the keys or signalled.
@@ -93,7 +95,7 @@ func (f *Folder) refresh(ctx context.Context, changes []int64) error {
 		now := stamp{path, info.Size(), info.ModTime()}
 		file := known[now]
 		if file == nil || file.unread != nil || !file.hasSameEras(f.changes, changes) {
-			file = &counted{stamp: now}
+			file = &counted{stamp: now, folder: folderOf(f.Path, path)}
 			fresh = append(fresh, file)
 		}
 		files = append(files, file)

@@ -50,7 +50,9 @@ type Jumps struct {
 	Sources int
 	// Jumps has the most queries first.
 	Jumps []Jump
-	Notes []string
+	// Places has, in order, those whose later captures must show that the jumps are over.
+	Places []string
+	Notes  []string
 	// Unread is the error of a file that could not be read. The others still count.
 	Unread error
 	// Partial is set if they prove no calm: a file is unread, one of the last day lacks packets or was mostly passed
@@ -69,14 +71,6 @@ type Zone struct {
 	Now int64
 	// Standing has the jumps that a record still holds against it.
 	Standing Standing
-}
-
-// Standing is some saved jumps. Each lasts until its source is heard to be calm, since captures without it may be of
-// other sites.
-type Standing struct {
-	Sources []netip.Addr
-	// First and Last are the seconds at which they were first and last saved.
-	First, Last int64
 }
 
 func (z Zone) lacksSigner(signal *string) bool {
@@ -136,6 +130,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
 	result.addBehind(zone, timely)
+	result.addPlaces(files)
 	result.addUnheard(zone, files)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
@@ -160,35 +155,6 @@ func (j *Jumps) addBehind(zone Zone, files []*counted) {
 			j.Partial = true
 			j.Notes = append(j.Notes, fmt.Sprintf("%s ends %s before the others, and no later capture has its server. "+
 				"Check that host's clock, or remove the file.", file.path, display.Duration(until-end)))
-		}
-	}
-}
-
-// addUnheard carries on the standing jumps whose sources have sent nothing since, or last signalled no signer.
-func (j *Jumps) addUnheard(zone Zone, files []*counted) {
-	standing := zone.Standing
-	if j.Until < standing.Last || len(standing.Sources) == 0 {
-		return
-	}
-	heard := map[netip.Addr]*count{}
-	for _, source := range standing.Sources {
-		heard[source] = new(count)
-	}
-	for _, jump := range j.Jumps {
-		delete(heard, jump.Address)
-	}
-	for _, file := range files {
-		for _, counts := range file.parts {
-			for i := range counts {
-				if sum := heard[counts[i].source.Addr()]; sum != nil {
-					sum.follow(&counts[i])
-				}
-			}
-		}
-	}
-	for _, source := range standing.Sources {
-		if sum := heard[source]; sum != nil && (int64(sum.last) <= standing.Last || zone.lacksSigner(sum.signal)) {
-			j.Jumps = append(j.Jumps, Jump{Address: source, LacksSigner: zone.lacksSigner(sum.signal)})
 		}
 	}
 }

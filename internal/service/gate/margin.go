@@ -70,6 +70,8 @@ func (t Terms) strictest(users int64, ppb func(*plan.Limits) int64) int64 {
 type Margin struct {
 	// Allowed is how many users may fail for good. Spare is how many more could, in every go from the current phase on.
 	Allowed, Spare int64
+	// Stranger is the users of a source that is not registered: those of a mean resolver, at their most.
+	Stranger int64
 	// Eased is set if the terms are stricter than the run's present inputs.
 	Eased bool
 	// Thin is set if some go does not stand on them.
@@ -116,7 +118,7 @@ func (t Terms) weigh(
 	ctx context.Context, reports Reports, record Record, judged journal.Run, current int,
 ) (Margin, error) {
 	m := Margin{Allowed: t.Allowed(judged.Users), Eased: len(t.Stakes.Falls)+len(t.Stakes.Added) > 0}
-	m.Spare = m.Allowed
+	m.Spare, m.Stranger = m.Allowed, max(t.Stakes.MeanUsers, judged.MeanUsers())
 	for index, seed := range judged.AllSeeds() {
 		w := weighing{Terms: t, reports: reports, run: judged, index: index, users: judged.Users}
 		if index > 0 {

@@ -47,7 +47,7 @@ func (g Gate) MarkPromises(
 	if amend.Promises { // The mark lasts for as long as they would be kept.
 		stakes.Installs = nil
 	}
-	amend.Stakes = stakes
+	amend.Stakes, stakes.MeanUsers = stakes, max(stakes.MeanUsers, run.MeanUsers())
 	return err
 }
 

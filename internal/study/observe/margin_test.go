@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	resolvers "halvard.example/rollcall/internal/population"
@@ -281,5 +280,34 @@ func TestNewcomersHideNoStrangersJump(t *testing.T) {
 	for i := range 200 {
 		rows += fmt.Sprintf("new%d,0\n", i)
 	}
-	known.Issue(t, inBothOrders(t, func(record) {}, jumping(newAt), updating(rows)), errOrder)
+	must.Have(0, inBothOrders(t, func(record) {}, jumping(newAt), updating(rows)))
+}
+
+func TestAStrangersJumpObjectsInBothOrdersOrInNeither(t *testing.T) {
+	testsize.Long(t)
+	objecting := 0
+	const records = 8
+	for seed := range uint64(records) {
+		random, rows := rand.New(rand.NewPCG(seed, 85)), ""
+		for i := range 40 + random.IntN(120) { // With over 100, a mean resolver is within the limit.
+			rows += fmt.Sprintf("old%d,100,bind,,,,,\n", i)
+		}
+		writes := all(jumping(newAt))
+		for k := range 1 + random.IntN(2) {
+			newcomers := "id,users,software,anchors\n"
+			for i := range 100 + random.IntN(300) {
+				newcomers += fmt.Sprintf("new%d-%d,%d,bind,K1 K2\n", k, i, random.IntN(3))
+			}
+			writes = append(writes, updating(newcomers))
+		}
+		first := newOnTerms(t, usualTerms, rows, "").after(writes...)
+		last := newOnTerms(t, usualTerms, rows, "").after(append(writes[1:], writes[0])...)
+		if (first == "") != (last == "") {
+			t.Errorf("case %d: before the newcomers %q, and after them %q", seed, first, last)
+		}
+		objecting += min(len(first), 1)
+	}
+	if objecting == 0 || objecting == records {
+		t.Errorf("%d of %d object, which shows nothing", objecting, records)
+	}
 }

@@ -46,7 +46,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	if err != nil || of.Judged.Name != of.Run.Name && of.Margin.Spare >= of.Planned.Spare {
 		return err
 	}
-	isNarrower := of.Margin.Eased || of.Margin.Spare < of.Margin.Allowed
+	isNarrower := of.Margin.Eased || of.Margin.Spare < of.Margin.Allowed || of.Margin.Stranger > of.Run.MeanUsers()
 	var looks []report.Look
 	for _, entry := range history.Entries {
 		i := entry.Watch.Of("")
@@ -95,7 +95,6 @@ func reviewKept(
 	unforeseen := sync.OnceValues(func() (map[string]*records.Sender, error) {
 		return withoutFailing(ctx, run, senders)
 	})
-	r := record{Run: of.Run}
 	review.Jumps = map[string][]report.Departure{}
 	for i := 0; err == nil && i < len(looks); i++ {
 		var jumps []traffic.Jump
@@ -103,12 +102,12 @@ func reviewKept(
 			jumps = append(jumps, traffic.Jump{Address: address})
 		}
 		t := Traffic{UsersAllowed: of.Margin.Allowed}
-		r.weigh(&t, jumps, senders)
+		t.weigh(jumps, senders, of.Margin.Stranger)
 		if of.Margin.Spare < t.Users && t.Users <= t.UsersAllowed {
 			var rest map[string]*records.Sender
 			rest, err = unforeseen()
 			t = Traffic{UsersAllowed: of.Margin.Spare}
-			r.weigh(&t, jumps, rest)
+			t.weigh(jumps, rest, of.Margin.Stranger)
 		}
 		if len(t.departures()) > 0 && !slices.Equal(t.departures(), looks[i].Departures) {
 			review.Jumps[looks[i].Jumped] = t.departures()

@@ -25,6 +25,7 @@ func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (s
 			return standing, err
 		}
 		standing.Sources, standing.Last = append(standing.Sources, sources...), max(standing.Last, look.At.Unix())
+		standing.Places = append(standing.Places, look.Places...)
 	}
 	if standing.Sources == nil {
 		return standing, nil

@@ -2,8 +2,8 @@ package watch_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
@@ -124,20 +123,48 @@ func TestTheRunsNamesOfKeysCount(t *testing.T) {
 	f.expect(t, "north signers: stale")
 }
 
-var errCalm = errors.New("the jump is taken for over")
-
 // Both sites have one address, and the bank sends no signals.
 func TestOneQueryAtAnotherSiteLiftsNoJump(t *testing.T) {
-	f := watchingTraffic(t)
-	f.capture("north", switchAt, hour, map[string]int64{bank: 60})
-	if !f.stands(t) {
-		t.Fatal("there is no jump")
+	for _, isRotated := range []bool{true, false} {
+		f := watchingTraffic(t)
+		f.capture("north", switchAt, hour, map[string]int64{bank: 60})
+		if !f.stands(t) {
+			t.Fatal("there is no jump")
+		}
+		from := switchAt + 2*day
+		if isRotated {
+			f.forget("north")
+			from = switchAt + hour
+		}
+		f.capture("south", from, 12*hour, map[string]int64{bank: day, campus: 3 * hour, stranger: 3 * hour})
+		if must.Have(f.Look(t.Context())).OK || !f.stands(t) {
+			t.Errorf("the jump is taken for over, with its file removed: %t", isRotated)
+		}
 	}
-	f.forget("north")
-	f.capture("south", switchAt+hour, 12*hour, map[string]int64{bank: day, campus: 3 * hour, stranger: 3 * hour})
-	var err error
-	if !f.stands(t) {
-		err = errCalm
+}
+
+// The bank goes on asking at the other site, at any rate that is no jump.
+func TestOnlyCapturesOfItsOwnSiteLiftAJump(t *testing.T) {
+	testsize.Long(t)
+	for seed := range uint64(6) {
+		random, f := rand.New(rand.NewPCG(seed, 84)), watchingTraffic(t)
+		for _, folder := range []string{"north/2027-06-01", "north/2027-06-02", "south"} {
+			must.Have(0, os.MkdirAll(filepath.Join(f.Traffic.Path, folder), 0o700))
+		}
+		f.capture("north/2027-06-01/a", switchAt, hour, map[string]int64{bank: 20 + random.Int64N(100)})
+		f.stands(t)
+		if seed%2 == 0 {
+			f.forget("north/2027-06-01/a")
+		}
+		calm := map[string]int64{bank: 4*hour + random.Int64N(8*hour), campus: 3 * hour, stranger: 3 * hour}
+		from := switchAt + day + random.Int64N(day)
+		f.capture("south/a", from, day, calm)
+		f.stands(t)
+		f.capture("south/b", from+day, day, calm)
+		elsewhere := !must.Have(f.Look(t.Context())).OK
+		f.capture("north/2027-06-02/a", from+2*day, day, calm)
+		if own := !must.Have(f.Look(t.Context())).OK; !elsewhere || own {
+			t.Errorf("case %d: it stands after the other site's captures: %t, and its own: %t", seed, elsewhere, own)
+		}
 	}
-	known.Issue(t, err, errCalm)
 }

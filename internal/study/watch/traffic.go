@@ -65,11 +65,14 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	t := &Traffic{
 		Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources), UsersAllowed: w.record.usersAllowed(),
 	}
-	w.record.weigh(t, found.Jumps, w.known.byName)
+	t.weigh(found.Jumps, w.known.byName, w.record.MeanUsers())
 	if round.At.Unix()-found.Until > traffic.StaleAfter {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
 	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures()}
+	if look.Departures != nil {
+		look.Places = found.Places
+	}
 	// Only a later capture lifts a jump. One that ends no later may only have been weighed by other users or limits.
 	endsAlike := func(saved report.Look) bool {
 		return saved.Site == "" && saved.Departures != nil && saved.At.Equal(t.Until)
@@ -129,13 +132,12 @@ func (r *record) signers(round *Round) (tags []uint16) {
 }
 
 // weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the loudest.
-func (r *record) weigh(t *Traffic, jumps []traffic.Jump, senders map[string]*records.Sender) {
-	mean := (r.Users + r.Resolvers - 1) / r.Resolvers
+func (t *Traffic) weigh(jumps []traffic.Jump, senders map[string]*records.Sender, stranger int64) {
 	owners, counted := map[string]Owner{}, map[*records.Sender]bool{}
 	var behind records.Headcount
 	t.Jumps = []Jump{}
 	for _, found := range jumps {
-		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: mean}}
+		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: stranger}}
 		if known := senders[jump.ID]; known != nil {
 			jump.Resolver, jump.Registered = known.Resolver, true
 			jump.Users = 0
