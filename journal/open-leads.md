@@ -71,8 +71,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `size` and `remedy` propose no new site, and no dated change of `tcp_connections`.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
-- [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states. Their two Knots that validated falsely (seeds 6020 and 8051) are known issues, with tests.
-- A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation. An Unbound or Knot that was repaired by hand after the switch, and first copied after the revocation, does not show its past outage.
+- [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states.
+- A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation.
 - A `watch` that keeps running has no guard of memory: it took 543 MiB on a budget of 64. One unreadable subfolder may drop all its captures.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 

@@ -27,6 +27,8 @@ type stateReading struct {
 	listed []string
 	// maxTTL is the longest time for which it keeps a set, or zero if that is not known.
 	maxTTL int64
+	// probesByCap is set if that also times its probes.
+	probesByCap bool
 }
 
 // describeState is for a resolver whose own record of its keys is at hand. It says why that is no
@@ -35,7 +37,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	s := im.readState(row, r.State, doubts)
 	s.maxTTL = r.MaxTTL
 	if software, isBuiltIn := profile.Builtin(row.cells["software"]); isBuiltIn {
-		s.maxTTL = cmp.Or(r.MaxTTL, software.MaxTTL)
+		s.maxTTL, s.probesByCap = cmp.Or(r.MaxTTL, software.MaxTTL), software.ProbeUsesCappedTTL
 	}
 	saved := im.savedAt(&s.State)
 	reason := s.stuck(im.copied())
@@ -85,7 +87,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		candidates, reason = append(slices.Clone(candidates), "{updates: automatic, "+fields+"}"), cmp.Or(reason, why)
 	}
 	looks, isSure := s.looksBeforeLateKeys(row)
-	row.cells["seen_before"] = recordList(looks)
+	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(saved, im.Observed)), looks...))
 	if written := latest(saved, lastChange(&s.State)); reason != "" && !written.IsZero() && row.isReadOnly() {
 		orElse("observed_at: "+input.FormatDate(written), reason) // It may have learned more than it could write.
 	}
@@ -184,7 +186,11 @@ func (s *stateReading) patience(copied time.Time) time.Duration {
 	if s.Observed.IsZero() || s.Plan == nil {
 		return longestSilence
 	}
-	interval := rfc5011.QueryInterval(int64(s.ttlBefore(copied).Seconds()), keyset.Never)
+	ttl := s.ttlBefore(copied)
+	if s.probesByCap {
+		ttl = s.keptFor(copied)
+	}
+	interval := rfc5011.QueryInterval(int64(ttl.Seconds()), keyset.Never)
 	return min(2*time.Duration(interval)*time.Second, longestSilence)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
@@ -104,12 +105,23 @@ func stateRow(t *testing.T, files string, copied float64, set string) importer.C
 
 // A stock Unbound probes every 12 hours, so it has let three probes pass.
 func TestAnUnboundThatIsSilentFor46HoursMayBeStuck(t *testing.T) {
-	var wrong error
-	believed := errors.New("it is taken to follow RFC 5011")
-	if stateRow(t, unboundCopy(18.1, 18.1, 2, 0, 10), 20, "")["updates"] == "automatic" {
-		wrong = believed
+	if row := stateRow(t, unboundCopy(18.1, 18.1, 2, 0, 10), 20, ""); row["updates"] != "opaque" {
+		t.Errorf("got %v", row)
 	}
-	known.Issue(t, wrong, believed)
+}
+
+func TestAnUnboundMayBeStuckAfterTwoOfItsOwnIntervals(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 82))
+	for range 60 {
+		hours := 2 + random.IntN(70)
+		patience := min(float64(hours)/24, 2) // The root's TTL is two days.
+		silent := patience * []float64{0.5 * random.Float64(), 1.01 + random.Float64()}[random.IntN(2)]
+		files := strings.Replace(unboundCopy(20-silent, 20-silent, 2, 0, 10), "server:",
+			fmt.Sprint("server:\n cache-max-ttl: ", hours*3600), 1)
+		if row := stateRow(t, files, 20, ""); (row["updates"] == "opaque") != (silent > patience) {
+			t.Errorf("with a cap of %d hours, and silent for %.2f days: %v", hours, silent, row)
+		}
+	}
 }
 
 func TestBINDMayNotHaveTakenAKeyThatItCallsTrusted(t *testing.T) {
@@ -138,7 +150,7 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 		stateRow(t, strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), 80, ""),
 		stateRow(t, strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), 80, ""),
 	} {
-		if row["seen_before"] != "" || row["updates"] != "automatic" {
+		if strings.Contains(row["seen_before"], "pending") || row["updates"] != "automatic" {
 			t.Errorf("got %v", row)
 		}
 	}
@@ -157,10 +169,24 @@ func TestARevocationDoesNotMakeTheKeyOfANewStateLate(t *testing.T) {
 		"one that had to learn it": {bind, true},
 	} {
 		row := importArchive(t, c.files, func(o *importer.InventoryOptions) { o.Plan, o.Observed = p, onDay(90) })["a"]
-		if strings.Contains(row["learned"], "new@") != c.isLate || row["seen_before"] != "" {
+		if strings.Contains(row["learned"], "new@") != c.isLate || strings.Contains(row["seen_before"], "pending") {
 			t.Errorf("%s: got %v", name, row)
 		}
 	}
+}
+
+// updated returns a population with more rows.
+func updated(t *testing.T, p *plan.Plan, first, update string) *population.Population {
+	t.Helper()
+	own := must.Have(population.Parse("own.csv", []byte(first)))
+	roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
+	news := []population.Source{{Name: "news.csv", Data: []byte(update)}}
+	pop, _, err := roster.Revise(t.Context(), population.Revision{Update: news, Now: onDay(40)})
+	return must.Have(pop, err)
+}
+
+func csvOf(cells importer.Cells) string {
+	return string((&importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}).CSV())
 }
 
 // A hold-down that ends on day 59.5 by its own clock does so a day after the switch.
@@ -168,29 +194,80 @@ func TestAClockFromAnotherRowCorrectsAHoldDown(t *testing.T) {
 	p := rolloverPlan(t)
 	p.Zone.InceptionOffset = 4 * input.Day
 	const clock = "id,clock_offset\na,-36h"
-	copyWith := func(ends float64, set string) string {
-		cells := stateRow(t, bindCopy(39.5, ends), 40, set)
-		return string((&importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}).CSV())
-	}
-	validates := func(first, update string) bool {
-		own := must.Have(population.Parse("own.csv", []byte(first)))
-		roster := must.Have(engine.NewJob(p, own.Manifest, own.AllChunks(), 1)).Roster()
-		news := []population.Source{{Name: "news.csv", Data: []byte(update)}}
-		pop, _, err := roster.Revise(t.Context(), population.Revision{Update: news, Now: onDay(40)})
-		return lastPhase(t, p, must.Have(pop, err)).Validates > 0
-	}
+	copyWith := func(ends float64, set string) string { return csvOf(stateRow(t, bindCopy(39.5, ends), 40, set)) }
+	validates := func(first, update string) bool { return lastPhase(t, p, updated(t, p, first, update)).Validates > 0 }
 	if validates(clock, copyWith(59.5, "")) || validates(copyWith(59.5, ""), clock) {
 		t.Error("it validates, although its hold-down ends after the switch")
 	}
 	if !validates(clock, copyWith(57.5, "")) || !validates(clock, copyWith(57.5, "clock_offset=-36h")) {
 		t.Error("it does not validate, although its hold-down ends before the switch")
 	}
-	t.Run("drawn", func(t *testing.T) {
-		var wrong error
-		uncorrected := errors.New("it validates")
-		if validates("id,clock_offset\na,\"{uniform: [-37h, -36h]}\"", copyWith(59.5, "")) {
-			wrong = uncorrected
+	random := rand.New(rand.NewPCG(1, 82))
+	for range 4 {
+		hours := 24 + random.IntN(24) // That is how far behind it was as the hold-down began.
+		for _, other := range []string{
+			fmt.Sprintf(`clock_offset|{uniform: [-%dh, -%dh]}`, hours, hours-1),
+			fmt.Sprintf(`clock_offset|{mix: [{share: 100%%, value: -%dh}]}`, hours),
+			fmt.Sprintf(`clock_offset|{lognormal: {median: 1m, sigma: 0.1, plus: -%dh}}`, hours),
+			fmt.Sprintf(`clock_drift_ppm|-%d`, hours*700),
+			fmt.Sprintf(`settings_before|[{at: 35d, changed_by: 36d, clock_offset: -%dh}]`, hours),
+		} {
+			field, cell, _ := strings.Cut(other, "|")
+			row := csvOf(importer.Cells{field: cell})
+			if validates(row, copyWith(59.7, "")) || validates(copyWith(59.7, ""), row) {
+				t.Errorf("with %s it validates, although its hold-down ends after the switch", other)
+			}
+			if field == "clock_offset" && !validates(row, copyWith(55, "")) {
+				t.Errorf("with %s it does not validate, although its hold-down ends before the switch", other)
+			}
 		}
-		known.Issue(t, wrong, uncorrected)
-	})
+	}
+}
+
+// The switch is on day 60 and the revocation on day 80. The state has had only the new key since some day.
+func TestAStateFromAfterTheSwitchClearsNoEarlierTime(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Steps = append(p.Steps, plan.Step{ID: "revoke", At: 80 * input.Day, Revoke: []string{"old"}})
+	p.End = 130 * input.Day
+	copyOn := func(files string, day float64, set map[string]string) string {
+		return csvOf(importArchive(t, files, func(o *importer.InventoryOptions) {
+			o.Plan, o.Observed = p, onDay(day)
+			o.Fields = set
+		})["a"])
+	}
+	verdicts := func(first, update string) (all string) {
+		pop := updated(t, p, first, update)
+		job := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1))
+		phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+		for _, phase := range must.Have(phases, err)[len(phases)-2:] {
+			all += []string{"?", "v", "f"}[phase.Validates+2*phase.Fails]
+		}
+		return all
+	}
+	random := rand.New(rand.NewPCG(1, 82))
+	for range 12 {
+		since := []float64{40 + 19*random.Float64(), 61 + 18*random.Float64(), 81 + 20*random.Float64()}[random.IntN(3)]
+		want := map[bool]string{true: "v", false: "?"}
+		lone := strings.Replace(unboundCopy(120, 120, 2, 0, since), ". IN DNSKEY $OLD", ";", 1)
+		if got := verdicts("id\na", copyOn(lone, 120, nil)); got != want[since < 60]+want[since < 80] {
+			t.Errorf("since day %.1f: got %s", since, got)
+		}
+		if got := verdicts(copyOn(unboundCopy(50, 50, 2, 0, 40), 50, nil), copyOn(lone, 120, nil)); got != "vv" {
+			t.Errorf("since day %.1f, and seen with the key before the switch: got %s", since, got)
+		}
+		if row := copyOn(lone, 120, map[string]string{"born": input.FormatDate(onDay(since))}); strings.Contains(row, "{at") {
+			t.Errorf("born on day %.1f: got %s", since, row)
+		}
+	}
+}
+
+// Its owner deleted the state on day 75, after it had failed since the switch.
+func TestAStateMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
+	var wrong error
+	validates := errors.New("it validates")
+	files := strings.Replace(unboundCopy(80, 80, 2, 0, 75), "1600000000", fmt.Sprint(onDay(75).Unix()), 1)
+	if p := rolloverPlan(t); lastPhase(t, p, updated(t, p, "id\na", csvOf(stateRow(t, files, 80, "")))).Validates > 0 {
+		wrong = validates
+	}
+	known.Issue(t, wrong, validates)
 }

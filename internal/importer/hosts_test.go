@@ -161,7 +161,8 @@ func TestTheDateOfTheCopyDecidesWhoIsStuck(t *testing.T) {
 	for _, c := range []struct{ observed, now, want string }{
 		{now: "2026-09-22", want: "automatic 2026-09-21T14:13:20Z"},
 		{now: "2027-02-01", want: "opaque 2026-09-21T14:13:20Z"},
-		{now: "2027-02-01", observed: "2026-09-23", want: "automatic 2026-09-23"},
+		{now: "2027-02-01", observed: "2026-09-22", want: "automatic 2026-09-22"},
+		{now: "2027-02-01", observed: "2026-09-23", want: "opaque 2026-09-23"}, // It has let two probes pass.
 		{now: "2027-02-01", observed: "2026-09-25", want: "opaque 2026-09-25"},
 		{now: "2027-02-01", observed: "2026-10-25", want: "opaque 2026-10-25"},
 	} {

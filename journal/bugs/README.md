@@ -77,7 +77,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [cache-handed-on-better-than-it-held](cache-handed-on-better-than-it-held.md) | A shared cache handed on more than the real one can |
 | [cache-limits-were-forgotten-across-imports](cache-limits-were-forgotten-across-imports.md) | A cache's limits were forgotten unless its clients were in the same import |
 | [cache-tiers-hung-a-play](cache-tiers-hung-a-play.md) | Twenty tiers of caches hung a play |
-| [caches-jitter-saved-a-late-hold-down](caches-jitter-saved-a-late-hold-down.md) | A cache's hour saved a client whose hold-down ended after the switch (open) |
+| [caches-jitter-saved-a-late-hold-down](caches-jitter-saved-a-late-hold-down.md) | A cache's hour saved a client whose hold-down ended after the switch |
 | [call-given-up-after-one-replica](call-given-up-after-one-replica.md) | A call was given up before a second replica had been tried |
 | [cancel-missed-a-served-search](cancel-missed-a-served-search.md) | `cancel` missed a search of the console or the API |
 | [cancelling-loads-hid-what-a-go-rests-on](cancelling-loads-hid-what-a-go-rests-on.md) | `sensitivity` called two assumptions minor on which a `go` rested |
@@ -341,7 +341,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [look-had-only-its-likeliest-reading](look-had-only-its-likeliest-reading.md) | A look was read only in its likeliest way |
 | [look-ignored-the-path](look-ignored-the-path.md) | A look gave a second sighting that the path forbade |
 | [look-put-helpers-key-in-image](look-put-helpers-key-in-image.md) | Any look at the anchors put a helper's key into the image |
-| [look-redrew-the-hour-of-the-probes](look-redrew-the-hour-of-the-probes.md) | A look drew the hour of the probes anew (open) |
+| [look-redrew-the-hour-of-the-probes](look-redrew-the-hour-of-the-probes.md) | A look drew the hour of the probes anew |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
 | [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
 | [lost-marks-let-a-journal-begin-again](lost-marks-let-a-journal-begin-again.md) | A journal began again wherever its mark was missing |
@@ -380,8 +380,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [new-model-did-nothing-in-a-half-upgraded-cluster](new-model-did-nothing-in-a-half-upgraded-cluster.md) | `amend --new-model` said "saved" and did nothing while one replica was not upgraded |
 | [new-population-erased-facts](new-population-erased-facts.md) | A new population erased the facts of updates |
 | [new-request-ids-turned-away](new-request-ids-turned-away.md) | New random request ids were turned away in a busy journal |
+| [new-state-hid-a-repair](new-state-hid-a-repair.md) | A state from after the switch hid a repair (partly open) |
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |
+| [newcomers-hid-a-strangers-jump](newcomers-hid-a-strangers-jump.md) | Small newcomers hid a stranger's jump |
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
 | [newcomers-raised-estimate-hid-lost-users](newcomers-raised-estimate-hid-lost-users.md) | A newcomer's raised estimate hid the users that another resolver lost |
 | [news-within-a-log-lifted-no-lag](news-within-a-log-lifted-no-lag.md) | Good news before the last day of a log lifted no lag |

@@ -19,12 +19,14 @@ No format changes: looks and candidates can say all this.
 
 **What failed.** The first version took a lone key that was trusted after the switch for a late one. Two round trips then failed falsely, because the state had been made anew. That is now a candidate.
 
-**Left.** From another row than the import's, only one plain `clock_offset` that is behind corrects a hold-down (`facts/clock.go`). A drift or a drawn offset must be given to the import. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
+**A clock from another row.** At first only one plain `clock_offset` that is behind corrected a hold-down. Now `facts/clock.go` takes the furthest behind that any draw, drift, candidate or earlier setting allows, less what the import was told. A wide draw can thus give `fails` where the drawn clock would validate. `TestAClockFromAnotherRowCorrectsAHoldDown` tries each form.
 
-**What about 230 further round trips showed.** The first two are open bugs. The others are leads, and have no test.
+**Left.** An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
 
-- Seed 6020: a Knot that was switched off soon after its copy validates, since [the look draws the hour of its probes anew](look-redrew-the-hour-of-the-probes.md).
-- Seed 8051: a Knot behind an Unbound validates, although [its hold-down ends after the switch](caches-jitter-saved-a-late-hold-down.md).
+**What about 230 further round trips showed.** The first two are fixed. The others are leads, and have no test.
+
+- Seed 6020: a Knot that was switched off soon after its copy validated, since [the look drew the hour of its probes anew](look-redrew-the-hour-of-the-probes.md).
+- Seed 8051: a Knot behind an Unbound validated, although [its hold-down ended after the switch](caches-jitter-saved-a-late-hold-down.md).
 - Seed 7066: a BIND failed for an hour before it was switched off, which the row misses.
 - Five owners replaced a state by the new key alone while the old one signed. A lone copy from after the revocation does not show that, so those past phases validate.
 - Seed 6008: a BIND was off when its hold-down ended, and took the key at its start. After further copies, the worse reading stays as its past, so one phase fails falsely.

@@ -12,4 +12,4 @@
 
 **Cost.** Under that TTL, a stock Unbound is opaque after one day of failed probes, not two.
 
-**Open.** `patience` still uses the plan's TTL, so an Unbound that is silent, and not failing, is believed for 48 hours where its timers allow 24. `TestAnUnboundThatIsSilentFor46HoursMayBeStuck` is expected to fail. Capping it too was tried, and made a copy opaque that `TestTheDateOfTheCopyDecidesWhoIsStuck` holds to be healthy.
+**A later fix.** `patience` also used the plan's TTL, so an Unbound that was silent, and not failing, was believed for 48 hours where its timers allow 24. It now goes by the cap, for a program whose probes do. `TestTheDateOfTheCopyDecidesWhoIsStuck` had held an Unbound that was silent for at least 34 hours to be healthy. That has let two probes pass, so the case now demands `opaque`, and one of 10 hours stands beside it. The tests are `TestAnUnboundThatIsSilentFor46HoursMayBeStuck` and the seeded `TestAnUnboundMayBeStuckAfterTwoOfItsOwnIntervals`. An `--observed` that is a day too late can now make a sound Unbound opaque.

@@ -1,0 +1,21 @@
+# A state from after the switch hid a repair
+
+**Found by:** round trips of real resolvers.
+
+**How it showed.** An Unbound failed from the switch until its owner added the new key. It was first copied after the revocation, and validated throughout.
+
+**Cause.** By then the old key had left its state. A lone key that dates from after the switch passed for the state of a new host, and the simulation let that host learn the key in time.
+
+**Fix.** The file does not tell a new host from a repaired one, so the time before is open. The importer adds a look that has only the new key, even in its image (`importer/host_new_state.go`). A first look like that confirms nothing before it. After an earlier copy with the key it changes no verdict, and `born` leaves it out.
+
+| Rejected | Why |
+|---|---|
+| A candidate that got the key late, or that is `manual` | It also doubts a host that was seen with the key before, and was only reinstalled. |
+| An entry in `known_before` | The same, and it replaces the forecasts of earlier looks. |
+| Dating the look at the state's making, before the revocation | It then claims that the old key was missing, which made reinstalled hosts `unknown`. |
+
+**Test.** The seeded `TestAStateFromAfterTheSwitchClearsNoEarlierTime`. Two tests that demanded no `seen_before` at all of such a state now demand no pending key in it.
+
+**Cost.** A host that is set up after the switch, and has no older key when it is first copied, is `unknown` until then unless it has `born`.
+
+**Still open.** A state that is made anew before the revocation has both keys, like that of any new host. A true look at it shows the old key, so this rule cannot doubt it, and the rejected ones would cost a healthy record a reason for each reinstalled host. It needs a look that can say since when a key is trusted. `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` is expected to fail.
