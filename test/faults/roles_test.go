@@ -21,7 +21,7 @@ import (
 // TestACoordinatorThatConducts strikes each that conducts for the leader, and last the leader in their place.
 func TestACoordinatorThatConducts(t *testing.T) {
 	size := rig.Size{Replicas: 3, Coordinators: 3, Workers: 8, Small: true, CoordinatorThreads: 8}
-	strikeARole(t, size, func(p *stagedPlay, fault nodeFault) bool {
+	strikeARole(t, "doubtful", size, func(p *stagedPlay, fault nodeFault) bool {
 		for left := p.cluster.Coordinators(); ; {
 			conductor, found := p.awaitLogged(left, "conducting a play", p.names)
 			if !found {
@@ -41,9 +41,31 @@ func TestACoordinatorThatConducts(t *testing.T) {
 // TestACoordinatorThatAddsUp has so many workers that one of two must. A worker conducts.
 func TestACoordinatorThatAddsUp(t *testing.T) {
 	size := rig.Size{Replicas: 3, Coordinators: 2, Workers: 14, Small: true, CoordinatorThreads: 1}
-	strikeARole(t, size, func(p *stagedPlay, fault nodeFault) bool {
+	strikeARole(t, "doubtful", size, func(p *stagedPlay, fault nodeFault) bool {
 		adder, found := p.awaitLogged(p.cluster.Coordinators(), "added up answers")
 		return found && p.strike(adder, fault)
+	})
+}
+
+// TestASpare strikes one, and then the whole crew, so that the other spares must take over.
+func TestASpare(t *testing.T) {
+	size := rig.Size{Replicas: 3, Coordinators: 2, Workers: 18, Small: true, CoordinatorThreads: 8}
+	strikeARole(t, "spares", size, func(p *stagedPlay, fault nodeFault) bool {
+		const casts = "cast a troupe"
+		spare, found := p.awaitLogged(p.cluster.Workers(), casts, `"spare":true`)
+		if !found || !p.strike(spare, fault) {
+			return false
+		}
+		if _, found := p.awaitLogged(p.cluster.Coordinators(), "finished an exchange", `"afresh":false`); !found {
+			return false
+		}
+		for _, worker := range p.cluster.Workers() {
+			if p.hasLogged(worker, casts, `"spare":false`) {
+				p.strike(worker, fault)
+			}
+		}
+		_, found = p.awaitLogged(p.cluster.Coordinators(), "a spare has taken a troupe over")
+		return found
 	})
 }
 
@@ -61,9 +83,9 @@ type stagedPlay struct {
 }
 
 // strikeARole tells a story with each fault, until it reports that the fault has hit.
-func strikeARole(t *testing.T, size rig.Size, story func(*stagedPlay, nodeFault) (hit bool)) {
+func strikeARole(t *testing.T, folder string, size rig.Size, story func(*stagedPlay, nodeFault) (hit bool)) {
 	t.Parallel()
-	b := newBench(t, "testdata/doubtful", *seedFlag)
+	b := newBench(t, "testdata/"+folder, *seedFlag)
 	b.cores = 2
 	for name, fault := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
