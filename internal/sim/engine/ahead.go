@@ -63,7 +63,7 @@ func (c *confirmation) change(change func()) {
 
 // hasIdle reports whether so many plays could go on at no cost to the wait. A small run is spared such waste: it is
 // over in a moment, and searches hold very many.
-func (r *Rehearsal) hasIdle(plays int) bool { return !r.Job.isSmall() && r.abreast(false) >= plays }
+func (r *Rehearsal) hasIdle(plays int) bool { return r.Job.isLarge() && r.abreast(false) >= plays }
 
 // countStakesEarly does so beside the records' play, and returns what waits for that. An error comes again later.
 func (c *confirmation) countStakesEarly() (wait func()) {

@@ -23,7 +23,10 @@ func guessing(t *testing.T, job *engine.Job, abreast int) []report.Phase {
 	t.Helper()
 	confirming, enter := context.WithCancel(t.Context())
 	defer enter()
-	r := engine.Rehearsal{Job: job.AsIfLarge(), Abreast: func(bool) int { return abreast }, Due: always}
+	if abreast > 1 {
+		job = job.AsIfLarge()
+	}
+	r := engine.Rehearsal{Job: job, Abreast: func(bool) int { return abreast }, Due: always}
 	r.Progress = func(stage engine.Stage, _ float64) {
 		if stage == engine.Confirming {
 			enter()
@@ -120,17 +123,17 @@ func TestNoGuessChangesAReport(t *testing.T) {
 }
 
 // Each of those whose luck counts has a shard to itself, apart from a crowd without users.
-func TestScoutsMissNobodyWhomASummonsWouldCall(t *testing.T) {
+func TestScoutingMissesNobodyWhomASummonsWouldCall(t *testing.T) {
 	t.Parallel()
 	const crowd = "\n- {name: crowd%d, count: 2100, users: 0}"
-	old := "\n- {name: old, count: 1, users: 5000000}" + fmt.Sprintf(crowd, 1)
+	old := "\n- {name: old, count: 1, users: 5000}" + fmt.Sprintf(crowd, 1)
 	for _, groups := range []string{
 		old + "\n- {name: box, count: 1, users: 10, " + lateKey + "}",
 		old + plainCache + fmt.Sprintf(crowd, 2) + "\n- {name: box, count: 10, upstream: isp, " + lateKey + "}",
 	} {
 		blamed := 0
 		for seed := uint64(0); seed < 12 && blamed == 0; seed++ {
-			blamed = len(compareGuesses(t, thinJob(t, "0.0001%", groups, seed), 2)[2].LuckOf)
+			blamed = len(compareGuesses(t, thinJob(t, "0.1%", groups, seed), 2)[2].LuckOf)
 		}
 		if blamed == 0 {
 			t.Errorf("no seed is lucky with %s", groups)

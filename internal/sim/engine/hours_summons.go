@@ -23,7 +23,8 @@ type summons struct {
 	Caches map[int]int64
 	// Overload holds, for each claim, the events of the play up to its end, for each resolver.
 	Overload []int64
-	// Empty, unless nil, is set for each shard in which nobody can be called.
+	// Empty, unless nil, is set for each shard in which it mayCall nobody. The bound on work goes by how its few
+	// positions divide everybody, so it cannot have more. But it can pass over those.
 	Empty []bool
 }
 
@@ -80,16 +81,13 @@ func (r *roll) add(other *roll) {
 	}
 }
 
-// summon returns the roll of each of some claims.
-func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim) ([]roll, error) {
+// newSummons returns that for some claims, or nil if nobody is at stake.
+func (r *Rehearsal) newSummons(ctx context.Context, solved *solution, claims []claim) (*summons, error) {
 	stakes, err := r.largestStakes(ctx)
-	if err != nil {
+	if err != nil || areSafe(claims, stakes[0].Users) {
 		return nil, err
 	}
-	rolls, s := newRolls(len(claims)), summons{Claims: withoutTallies(claims), Caches: maps.Clone(r.cacheStakes)}
-	if areSafe(claims, stakes[0].Users) {
-		return rolls, nil
-	}
+	s := &summons{Claims: withoutTallies(claims), Caches: maps.Clone(r.cacheStakes)}
 	maps.DeleteFunc(s.Caches, func(_ int, users int64) bool { return areSafe(claims, users) })
 	for _, b := range claims {
 		var events int64
@@ -98,11 +96,21 @@ func (r *Rehearsal) summon(ctx context.Context, solved *solution, claims []claim
 		}
 		s.Overload = append(s.Overload, events/int64(r.Job.roster.Len()))
 	}
-	s.Empty, err = r.scoutFor(ctx, &s)
-	if err != nil {
-		return nil, err
-	}
-	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, claims).with(&s, min(r.Job.Shards(), mostPositions)))
+	return s, nil
+}
+
+// mayCall is false only if the summons has nothing to do with a resolver, of which r is the outline.
+func (s *summons) mayCall(j *Job, index int, r *population.Resolver) bool {
+	isAtStake := func(cache int) bool { return s.Caches[cache] > 0 }
+	isWitnessOf := func(b claim) bool { return isWitness(r, b.grain()) }
+	return !areSafe(s.Claims, r.Users) || isAtStake(index) || len(s.Caches) > 0 &&
+		slices.ContainsFunc(s.Claims, isWitnessOf) && slices.ContainsFunc(j.cachesAbove(r), isAtStake)
+}
+
+// summon returns the roll of each of its claims.
+func (r *Rehearsal) summon(ctx context.Context, solved *solution, s *summons) ([]roll, error) {
+	rolls := newRolls(len(s.Claims))
+	parts, err := ask[[]roll](ctx, r, solved.taskFor(r.Job, s.Claims).with(s, min(r.Job.Shards(), mostPositions)))
 	for _, part := range parts {
 		for k := range part {
 			rolls[k].add(&part[k])

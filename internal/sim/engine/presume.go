@@ -56,7 +56,7 @@ func (r *Rehearsal) presume(ctx context.Context, s solution, p *Play) {
 		return
 	}
 	r.presumed.dismiss()
-	if r.presumed.count < mostPresumptions && !r.Job.isSmall() && r.abreast(false) > 1 {
+	if r.presumed.count < mostPresumptions && r.hasIdle(2) {
 		work := func(ctx context.Context) (Presumed, error) { return r.Presume(ctx, task) }
 		r.presumed = presumption{launch(ctx, parallel.NewGroup(), work), encoded(task), r.presumed.count + 1}
 	}
