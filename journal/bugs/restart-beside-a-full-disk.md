@@ -17,7 +17,7 @@
 | It confirms, and counts as recovering from then on | Once it has room again, it could not stand in for a replica that has died meanwhile. This was modelled first, and dropped before those searches ended. |
 | Pledges of a majority, and not of all | Of five, a silent candidate may hold a vote that the restarted one has forgotten. Two holders then lose their disks, the pledger restarts, and all elect a log without the entry. This was argued, and not modelled. |
 
-**Checked first in the models,** with `PLEDGES`. `check.sh` now uses that for twins, for changes of members and for unsaved writes. With three replicas, two terms and two restarts there are 22 million states, with and without the check of progress, and with one restart and a slow message 19 million. None is wrong. A pledge by a replica that has seen a later term is.
+**Checked first in the models,** with `PLEDGES`. `check.sh` now uses that for twins, for changes of members and for unsaved writes. With three replicas, two terms and two restarts there are 22 million states, with and without the check of progress, and with one restart and a slow message 19 million. None is wrong. A pledge by a replica that has seen a later term is. These bounds are too small to show that a pledge must not replace a majority's copy, which takes a third restart. A search with three was stopped unfinished, after 106 million states without an error.
 
 **A wrong guess.** Pledges of the leader's own term seemed enough. But Raft sends a peer only a few pages past what it has counted, so a recovering replica never got through a long run of earlier, uncommitted entries. One of 500 schedules of `TestCrampedDisks` showed that. Such entries now always count, since Raft commits none of them by their count.
 

@@ -20,6 +20,7 @@ type replicaNode struct {
 	place    int
 	replaced *replicaNode // an earlier process of the same name, which runs on
 	bootID   uint64
+	booted   time.Duration
 
 	disk   *disk.Memory
 	images []*disk.Memory // earlier states of the disk, the empty one first
@@ -67,7 +68,7 @@ func newReplicaNode(c *cluster, founders []string, place int) *replicaNode {
 func (r *replicaNode) open() {
 	r.machine = r.cluster.audit.newMachine(r.name)
 	r.watchers, r.rememberedBy = nil, nil
-	r.flushing = false
+	r.flushing, r.booted = false, r.now
 	r.doomed = false
 	if r.unsaved {
 		r.counts["unsynced write lost"]++

@@ -106,6 +106,8 @@ func (c *cluster) inTouch(places uint) bool {
 		}
 		count++
 		switch {
+		case !r.status.CaughtUp && c.now-r.booted <= probeEvery: // It was down since the last look.
+			return false
 		case c.now < r.crampedUntil && r.status.Applied == 0:
 			return false
 		case c.now < r.crampedUntil:

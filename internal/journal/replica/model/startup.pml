@@ -84,9 +84,6 @@
 #define NO_MARKER false
 #endif
 
-#ifndef PLEDGES_HOLD
-#define PLEDGES_HOLD false
-#endif
 #ifndef PLEDGE_IN_ANY_TERM
 #define PLEDGE_IN_ANY_TERM false
 #endif
@@ -264,7 +261,7 @@ inline onAck() {
 		all = all + (me.acked[i] >= k || me.excused[i] >= k)
 	};
 	if
-	:: (many >= MAJORITY || all >= EVERYBODY && (hold >= MAJORITY || PLEDGES_HOLD)) &&
+	:: (many >= MAJORITY || all >= EVERYBODY && hold >= MAJORITY) &&
 		entry[m.last].term == me.disk.term && k > entry[me.commit].index ->
 		commitEntry()
 	:: else
@@ -403,7 +400,7 @@ inline catchAllUp(leader, other) {
 #define LAST(who)      entry[r[who].disk.last]
 #define HOLDS(who, x)  (x < N && r[who].acked[x % N] >= LAST(who).index)
 #define HOLDERS(who)   (1 + HOLDS(who, 0) + HOLDS(who, 1) + HOLDS(who, 2) + HOLDS(who, 3) + HOLDS(who, 4))
-#define MAY_ASK(who)   (LAST(who).term == r[who].disk.term && (HOLDERS(who) >= MAJORITY || PLEDGES_HOLD))
+#define MAY_ASK(who)   (LAST(who).term == r[who].disk.term && HOLDERS(who) >= MAJORITY)
 #define MAY_DELAY (restarts < RESTARTS)
 #define MAY_GO_BAD(who) (restarts < RESTARTS && (r[who].bad || BAD < N - MAJORITY))
 
