@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -67,6 +68,10 @@ func (r *reader) combine() (*Population, error) {
 		return nil, err
 	}
 	p := r.Population // a copy lets the rows' text be collected
+	const manyRows = 1 << 18
+	if len(p.rows) > manyRows { // The check then works in their memory. Fresh pages are dear in a virtual machine.
+		runtime.GC()
+	}
 	check := p.checkAlone
 	if against := r.against; against != nil {
 		check = func() error { return p.Check(against) }

@@ -15,7 +15,8 @@ import (
 // A Chunk sums up its rows, so that most questions about a population need none of them.
 
 func pack(rows []inventory.Row) (Chunk, []byte) {
-	stored := make([]store.Row, len(rows))
+	var room [store.MaxRows]store.Row
+	stored := room[:len(rows)]
 	for i, r := range rows {
 		stored[i] = store.Row{ID: r.ID, Group: r.Group, Cells: r.Cells, Place: r.Number}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -128,6 +129,37 @@ func (f *csvFormat) cut(block []byte) int {
 }
 
 func (f *csvFormat) rows(block []byte, to *batch) *fault.Error {
+	if bytes.IndexByte(block, '"') < 0 {
+		if f.splitRows(block, to) {
+			return nil
+		}
+		to.begin(to.before)
+	}
+	return f.parseRows(block, to)
+}
+
+// splitRows is parseRows for a block without quotes, and copies none of its text. An error would outlive the block,
+// so it only reports whether there is none.
+func (f *csvFormat) splitRows(block []byte, to *batch) (sound bool) {
+	text := unsafe.String(unsafe.SliceData(block), len(block)) //nolint:gosec // The batch copies what it hands on.
+	record, number := make([]string, 0, len(f.columns)), 0
+	for line := range strings.Lines(text) {
+		record, number = record[:0], number+1
+		start := 0
+		for i := range len(line) {
+			if rune(line[i]) == f.separator {
+				record, start = append(record, line[start:i]), i+1
+			}
+		}
+		record = append(record, line[start:])
+		if f.row(record, number, to) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *csvFormat) parseRows(block []byte, to *batch) *fault.Error {
 	quoted := bytes.IndexByte(block, '"') >= 0
 	for r := f.newReader(block); ; {
 		record, err := r.Read()
@@ -151,7 +183,9 @@ func (f *csvFormat) rows(block []byte, to *batch) *fault.Error {
 
 func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 	for i := range record {
-		record[i] = strings.TrimSpace(record[i])
+		if cell := record[i]; cell != "" {
+			record[i] = strings.TrimSpace(cell)
+		}
 	}
 	filled := len(record)
 	for filled > 0 && record[filled-1] == "" {
