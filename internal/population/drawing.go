@@ -60,8 +60,11 @@ func (d *drawing) opaque() bool { return d.fieldOr(value.Updates, 0) == value.Op
 
 // begin draws all but the behaviours.
 func (d *drawing) begin(r *Resolver) {
-	if r.Changing { // Its behaviours may share their lists.
+	const mostReused = 32
+	if r.Changing && cap(r.Behaviours) > mostReused {
 		r.Behaviours = nil
+	} else if r.Changing { // Its behaviours may share their lists.
+		clear(r.Behaviours[:cap(r.Behaviours)])
 	}
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
 	r.Resized, r.Changing = d.resized(), d.field(value.SettingsBefore).count > 0

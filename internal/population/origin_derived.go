@@ -54,7 +54,7 @@ func (r *Roster) derivedDates() ([]value.Earliest, error) {
 	}
 	return foundDates.Get([2]store.Hash{r.manifest.Hash(), derivation}, func() ([]value.Earliest, error) {
 		return dates, parallel.Try(len(untold), func(k int) error {
-			t, err := r.openInventory(untold[k])
+			t, err := r.openSome(untold[k], value.AllFields&^(1<<value.KnownBefore))
 			if err == nil {
 				dates[untold[k]] = *earliestIn(t.columns)
 			}

@@ -48,7 +48,7 @@ func (r *Roster) openPart(chunks []Chunk, stack store.Stack, i int) (_ *part, er
 	return r.partWith(rows, chunks, stack, i)
 }
 
-// openIDs is openPart for one of an inventory's chunks, of which only has will be asked.
+// openIDs is openPart for one of an inventory's chunks, whose records will not be read.
 func (r *Roster) openIDs(chunks []Chunk, i int) (_ *part, err error) {
 	c, rows := &chunks[i], new(store.Rows)
 	if c.storedRows() != 0 {
@@ -60,13 +60,17 @@ func (r *Roster) openIDs(chunks []Chunk, i int) (_ *part, err error) {
 	return r.partWith(rows, chunks, r.manifest.Facts, i)
 }
 
-// has reports whether a resolver exists. The ids must be asked for in order, each once.
+// has passes every id up to one, and reports whether that resolver exists.
 func (p *part) has(id string) bool {
-	if _, isRegistered := slices.BinarySearch(p.rows.IDs[p.next:p.end], id); isRegistered {
+	for p.next < p.end && p.rows.IDs[p.next] < id {
+		p.next++
+	}
+	if p.next < p.end && p.rows.IDs[p.next] == id {
+		p.next++
+		p.walk.Pass(id)
 		return true
 	}
-	p.known = p.walk.Take(id, p.known).Facts
-	return facts.Record{Facts: p.known}.Exists()
+	return p.record(id).Exists()
 }
 
 // partWith is openPart for registered rows that are open already.
@@ -103,12 +107,14 @@ func (r *Roster) openRecords(i int) (*part, error) {
 func (p *part) needsDeriving() bool { return p.chunk.Signals || p.chunk.Stored != nil }
 
 // readColumns must be called before any record is read.
-func (p *part) readColumns() (err error) {
+func (p *part) readColumns() error { return p.readSome(value.AllFields) }
+
+func (p *part) readSome(fields value.FieldSet) (err error) {
 	var excerpts []store.Excerpt
 	if len(p.rows.IDs) > 0 {
 		excerpts = append(excerpts, p.rows.Excerpt(0, len(p.rows.IDs)))
 	}
-	p.columns, err = store.Splice(value.AllFields, excerpts...)
+	p.columns, err = store.Splice(fields, excerpts...)
 	return err
 }
 

@@ -50,7 +50,7 @@ func (r *Roster) addressBook(ctx context.Context, newcomers map[string]inventory
 	for prefix := range book.byPrefix {
 		book.within[prefix] = nil
 	}
-	err := r.eachID(ctx, func(_ *Shard, _ int, id []byte) { add(string(id)) })
+	err := r.eachID(ctx, func(id []byte) { add(string(id)) })
 	sortEach(book.bySource)
 	sortEach(book.byPrefix)
 	return book, cmp.Or(err, book.findWithin(ctx, r))
@@ -69,7 +69,7 @@ func (b addressBook) findWithin(ctx context.Context, r *Roster) error {
 	}
 	defer sortEach(b.within)
 	var mutex sync.Mutex
-	return r.eachID(ctx, func(_ *Shard, _ int, id []byte) {
+	return r.eachID(ctx, func(id []byte) {
 		if address, err := netip.ParseAddr(PlainID(string(id))); err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

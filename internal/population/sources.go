@@ -44,9 +44,7 @@ func (r *Roster) Sources(ctx context.Context, names []string, find func(id []byt
 		}
 	}
 	s := &Sources{roster: r, names: names, find: find}
-	s.EachID = func(ctx context.Context, visit func(id []byte)) error {
-		return r.eachID(ctx, func(_ *Shard, _ int, id []byte) { visit(id) })
-	}
+	s.EachID = r.eachID
 	s.inPrefix = sync.OnceValue(func() map[netip.Prefix][]int { return s.groupByPrefix(ctx) })
 	return s
 }
@@ -73,7 +71,7 @@ func (s *Sources) Each(ctx context.Context, visit func(source int, listing *Shar
 		return nil
 	}
 	var mutex sync.Mutex
-	err := s.roster.eachID(ctx, func(listing *Shard, i int, id []byte) {
+	err := s.roster.eachListed(ctx, s.roster.Shards(), func(listing *Shard, i int, id []byte) {
 		for _, source := range s.Append(nil, id) {
 			mutex.Lock()
 			visit(source, listing, i)
@@ -106,9 +104,30 @@ func (s *Sources) groupByPrefix(ctx context.Context) map[netip.Prefix][]int {
 	return groups
 }
 
-// eachID visits every resolver, on all cores.
-func (r *Roster) eachID(ctx context.Context, visit func(listing *Shard, i int, id []byte)) error {
-	return parallel.Each(ctx, r.Shards(), func(number int) error {
+// eachID visits that of every resolver, on all cores. It derives no row.
+func (r *Roster) eachID(ctx context.Context, visit func(id []byte)) error {
+	if err := r.eachListed(ctx, r.GeneratedShards(), func(_ *Shard, _ int, id []byte) { visit(id) }); err != nil {
+		return err
+	}
+	return parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		p, err := r.openIDs(r.manifest.Inventory, i)
+		if err != nil {
+			return err
+		}
+		var room []byte
+		for id := p.nextID(); id != ""; id = p.nextID() {
+			if p.has(id) {
+				room = append(room[:0], id...)
+				visit(room)
+			}
+		}
+		return nil
+	})
+}
+
+// eachListed visits every resolver of the first so many shards, on all cores.
+func (r *Roster) eachListed(ctx context.Context, shards int, visit func(listing *Shard, i int, id []byte)) error {
+	return parallel.Each(ctx, shards, func(number int) error {
 		listing, err := r.Listing(number)
 		var id []byte
 		for i := 0; err == nil && i < listing.Len(); i++ {

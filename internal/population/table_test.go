@@ -107,3 +107,15 @@ func TestAllThatAShardOrARowReadsIsFetchedAhead(t *testing.T) {
 		}
 	}
 }
+
+// A listing opens only the first columns of a chunk that needs no deriving.
+func TestAShardIsListedIfOnlyOneOfItsChunksHasANewOwner(t *testing.T) {
+	t.Parallel()
+	headings, rows := unlikeRows(population.ShardSize)
+	p := testPlan()
+	roster := bind(p, must.Have(combine("i.csv", headings+strings.Join(rows, ""))))
+	roster, _ = revise(t, p, roster, "id,owner\n"+must.Have(roster.ID(7))+",another")
+	if owner := membersOf(t, roster)[7].Owner; owner != "another" {
+		t.Errorf("the owner is %s", owner)
+	}
+}

@@ -37,6 +37,9 @@ func (cs *Columns) Read(i int, row *value.Row) {
 
 // A Builder makes the columns of up to MaxRows rows.
 type Builder struct {
+	// LeftOut holds the fields that it passes over.
+	LeftOut value.FieldSet
+
 	packer *packer
 	rows   int
 	// source is the columns that were last copied from.
@@ -53,7 +56,7 @@ func NewBuilder() *Builder {
 // Add appends a row.
 func (b *Builder) Add(row *value.Row) {
 	for f, stored := range row {
-		if stored != "" {
+		if stored != "" && b.LeftOut&(1<<f) == 0 {
 			c := &b.packer.columns[f]
 			if len(c.Picks) < b.rows {
 				c.Picks = c.padded(b.rows)
@@ -68,7 +71,7 @@ func (b *Builder) Add(row *value.Row) {
 func (b *Builder) Copy(from *Columns, first, end int) {
 	for f := range from {
 		source := &from[f]
-		if len(source.Values) == 0 {
+		if len(source.Values) == 0 || b.LeftOut&(1<<f) != 0 {
 			continue
 		}
 		c, own := &b.packer.columns[f], &b.packer.copied[f]
