@@ -170,7 +170,7 @@ func (c *Coordinator) takeReport(p *ledPlay, report *link.Report) {
 // depose reports whether the play had had every worker, and them to itself.
 func (c *Coordinator) depose(p *ledPlay, failed bool) (hadAll bool) {
 	c.changePlays(func() {
-		hadAll = p.failures > 0 && c.threadsWanted(p) >= c.pool.Threads(false)
+		hadAll = p.failures > 0 && c.threadsWanted(p, c.theft()) >= c.pool.Threads(false)
 		p.deposed = append(p.deposed, p.conductor)
 		p.conductor, p.onPodium = "", false
 		p.crew, p.barred = nil, nil

@@ -78,7 +78,7 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 	}
 	theft := c.theft()
 	for m, node := range c.livePodiums {
-		podium := candidate{Node: *node, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
+		podium := candidate{Node: node, lot: xxh3.HashStringSeed(node.Instance, xxh3.HashString(p.key))}
 		podium.plays, podium.rank = len(node.Conducts), theft.ofPodium(node.Stolen)
 		for _, other := range c.plays {
 			if other.conductor == node.Instance && !slices.Contains(node.Conducts, other.key) {
@@ -124,7 +124,7 @@ func (c *Coordinator) hasOutgrown(p *ledPlay) bool {
 	}
 	for _, node := range c.liveWorkers {
 		if node.Instance == p.conductor {
-			return strongerPodium(c.podiums(p), candidate{Node: *node, rank: far}, len(p.crew), p.shards) != nil
+			return strongerPodium(c.podiums(p), candidate{Node: node, rank: far}, len(p.crew), p.shards) != nil
 		}
 	}
 	return false

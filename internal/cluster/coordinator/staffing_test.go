@@ -10,7 +10,8 @@ import (
 
 func TestTheWorkerWithTheMostIdlePowerConducts(t *testing.T) {
 	worker := func(name string, threads int, rank float64, booked int) candidate {
-		return candidate{Node: link.Node{Instance: name, Threads: threads}, rank: rank, booked: booked}
+		node := &link.Node{Instance: name, Threads: threads}
+		return candidate{Node: node, rank: rank, engagements: engagements{booked: booked}}
 	}
 	all := []candidate{
 		worker("quick and small", 1, 1.5, 0), worker("huge", 64, 0.9, 0), worker("large", 8, 1, 0),
@@ -29,7 +30,7 @@ func TestTheWorkerWithTheMostIdlePowerConducts(t *testing.T) {
 func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
 	const shards, ample = 1000, 64 << 30
 	machine := func(threads, plays int, memory int64) candidate {
-		return candidate{Node: link.Node{Threads: threads, Memory: memory}, rank: 1, plays: plays}
+		return candidate{Node: &link.Node{Threads: threads, Memory: memory}, rank: 1, plays: plays}
 	}
 	for name, c := range map[string]struct {
 		podium, worker candidate

@@ -48,7 +48,8 @@ func (t theft) kept(stolen float64) float64 {
 
 // ofWorker returns what is left of a worker's worth for a play, given also its coordinator's loss.
 func (t theft) ofWorker(own, coordinators float64) float64 {
-	return math.Pow(t.kept(own), 3) * t.kept(coordinators)
+	kept := t.kept(own)
+	return kept * kept * kept * t.kept(coordinators)
 }
 
 // ofPodium is ofWorker for one of those. The other threads make up for some of a stall.

@@ -43,7 +43,7 @@ func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 }
 
 // threadsWanted is called with the lock held.
-func (c *Coordinator) threadsWanted(p *ledPlay) int {
+func (c *Coordinator) threadsWanted(p *ledPlay, theft theft) int {
 	useful := c.usefulThreads(p.shards)
 	if p.failures > 0 {
 		return useful << min(2*p.failures, 20)
@@ -52,7 +52,7 @@ func (c *Coordinator) threadsWanted(p *ledPlay) int {
 	for _, other := range c.siblings(p) {
 		all = append(all, other.lottery)
 	}
-	width := math.Round(float64(c.machine.Width(p.order.Claim.Run)) * c.theft().steady)
+	width := math.Round(float64(c.machine.Width(p.order.Claim.Run)) * theft.steady)
 	return threadsFor(p.lottery, all, int(width), useful)
 }
 
