@@ -149,7 +149,12 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		}
 		return granted
 	}
-	options.Yield = func() { t.job.yield(ctx) }
+	options.Yield = func() {
+		if w.listen != nil && t.Priority == dispatch.Foreground {
+			w.listen()
+		}
+		t.job.yield(ctx)
+	}
 	if t.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}

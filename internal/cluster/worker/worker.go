@@ -51,6 +51,8 @@ type Config struct {
 	Memory *memory.Guard
 	// Stolen, unless nil, returns that of its link.Node.
 	Stolen func() float64
+	// Listen, unless nil, is a parallel.Listener.
+	Listen func()
 	// Portions, unless nil, has a slot for each of the machine's workers, which all have that budget.
 	Portions *turns.Pool
 	Log      *slog.Logger
@@ -72,6 +74,7 @@ type Worker struct {
 	resting      int64
 	portions     portions
 	stolen       func() float64
+	listen       func()
 	// inTurn counts the computations that have a turn.
 	inTurn atomic.Int64
 	// wholes counts the runs that it has by itself, each of which will most likely have a play.
@@ -100,7 +103,7 @@ func New(config Config) (*Worker, error) {
 		Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
 	}, log, promauto.With(config.Metrics))
 	w.turns, w.resting = config.Turns, config.Resting
-	w.stolen = config.Stolen
+	w.stolen, w.listen = config.Stolen, config.Listen
 	w.blocks, w.jobs = blocks, jobs.NewCache(w.inputs)
 	w.memory, w.computations.forget = config.Memory, w.jobs.Forget
 	if config.Portions != nil {

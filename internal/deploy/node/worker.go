@@ -43,7 +43,7 @@ func newWorker(f *frame) (part, error) {
 	}
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns,
-		Log: f.Log, Metrics: f.metrics, Stolen: f.stolen(),
+		Log: f.Log, Metrics: f.metrics, Stolen: f.stolen(), Listen: parallel.Listener(),
 		Memory: f.memory, Portions: f.Portions, Resting: f.Resting,
 	})
 	return workerPart{w, f.Directory(), &f.revoked, jury}, err
