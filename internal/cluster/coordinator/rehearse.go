@@ -201,15 +201,10 @@ func (c *Coordinator) drive(
 		}
 		return round(ctx, order, meter.Round)
 	}
-	rehearsal.Presume = func(ctx context.Context, task *engine.Task) (engine.Presumed, error) {
-		order, err := order.For(task)
-		if err != nil {
-			return engine.Presumed{}, err
+	if c.mayPresume(order) {
+		rehearsal.Presume = func(ctx context.Context, task *engine.Task) (engine.Presumed, error) {
+			return c.presume(ctx, order, task, round)
 		}
-		order.Presumed = true
-		result, err := round(ctx, order, func(float64) {})
-		final := func() { c.tell(link.Message{Final: order.Key}, true, true) }
-		return engine.Presumed{Result: result, Final: final}, err
 	}
 	rehearsal.Helpers = func() []census.Helper { return c.helpers(order) }
 	c.buildOnLatest(ctx, run, rehearsal)

@@ -3,6 +3,9 @@ package dispatch
 // On hundreds of small machines a round's work takes less time than its waits: for a task to reach everybody, for
 // whoever stalls, and for a core that has a troupe too.
 
+// ManyMachines is about how many it takes for that.
+const ManyMachines = 16
+
 // Engage says how many of a member's threads have troupes, and no core to spare beside them.
 func (p *Pool[R]) Engage(id MemberID, threads int) { p.byID[id].engaged = threads }
 
@@ -51,8 +54,7 @@ func (p *Pool[R]) scatter(r *round[R], members []*member) {
 // repeatRest is a hedge that waits for no tick. Among many machines some always stall for longer than a short
 // round takes. So once the pool's own workers have done most, and have threads to spare for all of the rest, they do.
 func (p *Pool[R]) repeatRest(r *round[R]) {
-	const manyMachines = 16
-	if !r.Urgent || len(p.members) < manyMachines {
+	if !r.Urgent || len(p.members) < ManyMachines {
 		return
 	}
 	rest := filter(r.root.awaited(nil), func(pc *piece[R]) bool { return pc.running && !pc.holder.relay })

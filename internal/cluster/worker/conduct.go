@@ -51,6 +51,8 @@ type play struct {
 	// leaveWay is set from the end of an exchange with other workers until the conductor next waits.
 	leaveWay func()
 	joined   sync.Once
+	// settling is signalled by a telling that has Settled, for which the leader has work waiting.
+	settling chan struct{}
 	// over closes once the last telling is the result, or failure is set.
 	over    chan struct{}
 	failure error
@@ -104,6 +106,7 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	context.AfterFunc(life, p.end)
 	p.order.Store(&order)
 	p.told.Store(new(telling))
+	p.settling = make(chan struct{}, 1)
 	p.crew.Offer(brief.Spares)
 	p.crew.Hire(brief.Hired, brief.Reserves)
 	if brief.Small {
@@ -205,6 +208,8 @@ func (p *play) await(ctx context.Context) (done bool, _ error) {
 			p.end()
 		}
 		return p.failure == nil, p.failure
+	case <-p.settling:
+		return false, nil
 	case <-time.After(reportEvery):
 		return false, nil
 	case <-ctx.Done():
@@ -234,6 +239,9 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 	var audience engine.Audience
 	audience.Tell = func(play *engine.Play) {
 		tell(play)
+		if play.Settled && len(p.settling) == 0 {
+			p.settling <- struct{}{}
+		}
 		took := min(time.Since(asked), tellEvery) + time.Duration(p.packing.Load())
 		due = time.Now().Add(max(tellEvery, tellSeldom*took))
 	}

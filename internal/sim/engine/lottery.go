@@ -222,8 +222,7 @@ func (h *holding) tell() {
 	now := outlook{dropped: p.Dropped()}
 	now.settled = now.dropped && p.Reached-p.Stirred > h.Job.root.Sets[h.Job.root.SetAt(p.Reached)].TTL &&
 		slices.Min(append([]int64{keyset.Never}, h.order.ShortFrom[2+h.Phase:]...)) == keyset.Never
-	isNews := h.order.Lottery.Number == 1 && now != h.outlook ||
-		h.order.Lottery.Number == 0 && now.settled != h.outlook.settled && h.Job.isLarge()
+	isNews := h.order.Lottery.Number == 1 && now != h.outlook || h.order.Presumes && now.settled != h.outlook.settled
 	isNews = isNews && h.news < mostNews
 	if isNews {
 		h.news, h.outlook = h.news+1, now

@@ -29,6 +29,8 @@ type Play struct {
 	Hopeless int
 	// Cramped has it do without all the memory that only makes it quicker.
 	Cramped bool
+	// Presumes has it tell at once when it has Settled.
+	Presumes bool
 	// Legs holds the phases so far. Only the last can be unfinished.
 	Legs []leg
 	// Settled is set, while it goes on, if it has dropped queries and seems to be done with that.

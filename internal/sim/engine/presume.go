@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// A play goes on long after its last drop, to show that it was the last. So idle workers compute the verdicts
+// A play goes on long after its last drop, to show that it was the last. So the workers compute the verdicts
 // meanwhile, presuming that. They count only if the finished play calls for the very same task.
 
 // mostPresumptions bounds the work that is wasted on a play whose drops come and go.
@@ -42,7 +42,7 @@ func (j *Job) playedOut(p *Play, phases int) held {
 
 // presume follows the records' play. ctx is the rehearsal's.
 func (r *Rehearsal) presume(ctx context.Context, s solution, p *Play) {
-	if r.Presume == nil || p.finished() == p.phases() {
+	if r.Presume == nil || !p.Presumes || p.finished() == p.phases() {
 		return
 	}
 	if !p.Settled {
@@ -56,7 +56,7 @@ func (r *Rehearsal) presume(ctx context.Context, s solution, p *Play) {
 		return
 	}
 	r.presumed.dismiss()
-	if r.presumed.count < mostPresumptions && r.hasIdle(2) {
+	if r.presumed.count < mostPresumptions && r.abreast(true) > 1 {
 		work := func(ctx context.Context) (Presumed, error) { return r.Presume(ctx, task) }
 		r.presumed = presumption{launch(ctx, parallel.NewGroup(), work), encoded(task), r.presumed.count + 1}
 	}
