@@ -64,6 +64,7 @@ func (s *seat) awaitTurn(number int64) {
 		s.mu.Unlock()
 		select {
 		case <-moved:
+		case <-s.life.Done():
 		case <-time.After(overtaken):
 		}
 		s.mu.Lock()

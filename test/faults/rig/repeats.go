@@ -5,7 +5,10 @@ package rig
 import (
 	"bytes"
 	"io"
+	"reflect"
 	"slices"
+
+	"halvard.example/rollcall/internal/cluster/link"
 )
 
 // RepeatResults restarts the workers. From then on copies says how often each of their results is delivered, which may
@@ -72,10 +75,15 @@ func (r *repeater) next() (size int, isResult bool) {
 	if length == 0 || len(body) < length {
 		return 0, false
 	}
-	const replyField, returnField = 2, 7
 	kind, value := gobNumber(body) // An odd one defines a type.
 	field, _ := gobNumber(value)
-	return len(r.pending) - len(body) + length, kind%2 == 0 && (field == replyField || field == returnField)
+	return len(r.pending) - len(body) + length, kind%2 == 0 && (field == fieldOf("Reply") || field == fieldOf("Return"))
+}
+
+// fieldOf returns the number with which a message begins if it has only that field.
+func fieldOf(name string) int {
+	field, _ := reflect.TypeFor[link.Message]().FieldByName(name)
+	return field.Index[0] + 1
 }
 
 // gobNumber reads an unsigned one, or returns 0 if that is not whole.
