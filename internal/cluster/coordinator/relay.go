@@ -53,7 +53,7 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if assign.Task != nil && assign.Task.IsFirstCensus() && assign.Priority == dispatch.Foreground {
-		go c.prepareToAddUp(context.WithoutCancel(ctx), assign.Order)
+		go c.prepareToAddUp(ctx, assign.Order)
 	}
 	began, sum := time.Now(), link.NewSum(ctx)
 	var parts []*link.Answer

@@ -166,7 +166,7 @@ func (cs *computations) leave(c *computation, asker dispatch.Priority) {
 	switch {
 	case len(c.askers) > 0:
 		c.priority = slices.Min(c.askers)
-	case c.released:
+	case c.released, c.Presumed && !c.finished: // The right task may be on its way, and would have to share the cores.
 		cs.drop(c)
 	case !c.finished:
 		c.priority = orphaned

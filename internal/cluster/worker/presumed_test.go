@@ -3,6 +3,7 @@ package worker
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -50,4 +51,18 @@ func TestPresumedBlocksAreStoredOnlyOnceTheyAreFinal(t *testing.T) {
 			t.Errorf("the final block is not stored; asked for again: %v", byNextLeader)
 		}
 	}
+}
+
+func TestAPresumedComputationEndsOnceItIsCancelled(t *testing.T) {
+	withComputations(t, func(t *testing.T, d *slowComputations) {
+		l, m := d.connect(t), assign("task", 4, dispatch.Foreground)
+		m.Assign.Presumed = true
+		l.Send(m)
+		time.Sleep(time.Second / 20)
+		l.Send(link.Message{Cancel: m.Assign.Ticket})
+		time.Sleep(time.Second)
+		if steps := d.computed.Load(); steps > 0 {
+			t.Errorf("it took %d more steps", steps)
+		}
+	})
 }
