@@ -20,7 +20,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **The scheduler**
 
 - [Crews](crews.md): each lost troupe has all the others tell their load afresh, and a lost conductor has all cast again. A slow conductor of over ten workers is not noticed.
-- One conductor takes in every troupe's answer. So `twenty-million` on 500 small machines [takes twice as long as in d9cac0c3](where-the-time-goes.md#what-broke-first-a-conductor-with-one-core), and four times if no worker is large.
+- [A coordinator that conducts](who-conducts.md) is judged by its threads and its stolen time, so one that is slow for another reason is not noticed. The leader is chosen without regard to either.
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.

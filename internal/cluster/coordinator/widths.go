@@ -10,7 +10,7 @@ import (
 
 // Each further troupe adds to what the conductor must take in, and each exchange waits for the slowest. So a play gets
 // usualThreads, and more only if each would have over mostPerThread shards, or if the quickest part of the cluster has
-// more. See journal/scheduler-on-machines.md.
+// more. See journal/who-conducts.md.
 const usualThreads, mostPerThread, fewestPerThread, quickestOneIn = 64, 16, 8, 4
 
 // usefulThreads returns the most that make a play quicker. The lock is held.
