@@ -87,12 +87,5 @@ func (r *Roster) ShardWith(index int) (*Shard, int, error) {
 	return r.shardOf(t), 0, r.bindAndCheck(t)
 }
 
-// ExpectWith says that ShardWith will soon be asked for an index.
-func (r *Roster) ExpectWith(index int) {
-	if row := index - r.generated; !r.MayBeCache(index) && index < r.total {
-		r.expectChunks(r.chunksWith(row, row+1))
-	}
-}
-
 // Generated reports whether a shard holds generated resolvers, and so costs nothing to load.
 func (r *Roster) Generated(shard int) bool { return shard < r.GeneratedShards() }

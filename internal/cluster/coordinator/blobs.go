@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -42,9 +44,13 @@ func (b *blobs) Has(hash string) bool { return b.recent.Has(hash) }
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {
-	waiting, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
-	defer cancel()
-	return b.recent.Await(waiting, hash, func() ([]byte, error) { return b.fetch(ctx, hash) })
+	began := time.Now()
+	return b.recent.Await(ctx, hash, func() ([]byte, error) {
+		if time.Since(began) >= journalTimeout { // Another's fetch has stalled, and all who waited would try in turn.
+			return nil, fault.Unavailablef("the journal did not give %s in time", hash)
+		}
+		return b.fetch(ctx, hash)
+	})
 }
 
 func (b *blobs) fetch(ctx context.Context, hash string) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -60,6 +61,43 @@ func TestBlobsThatAreWantedTogetherShareARequest(t *testing.T) {
 			workers.Wait()
 			if j.requests.Load() > most {
 				t.Errorf("%d requests, and not at most %d", j.requests.Load(), most)
+			}
+		})
+	}
+}
+
+// narrowJournal takes many timeouts over a blob. If its bytes flow, the blob then arrives.
+type narrowJournal struct {
+	journal.Journal
+	flows bool
+}
+
+func (j narrowJournal) Blob(ctx context.Context, hash string) ([]byte, error) {
+	for range 10 {
+		if !parallel.Sleep(ctx, journalTimeout/2) {
+			return nil, ctx.Err()
+		} else if j.flows {
+			parallel.Advance(ctx)
+		}
+	}
+	return []byte(hash), nil
+}
+
+func TestAllWhoWantABlobWaitForAsLongAsItFlows(t *testing.T) {
+	for _, flows := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b, began := newBlobs(narrowJournal{flows: flows}), time.Now()
+			var workers sync.WaitGroup
+			for range 50 {
+				workers.Go(func() {
+					if _, err := b.Blob(t.Context(), "a"); (err == nil) != flows {
+						t.Errorf("where bytes flow is %t, the error is %v", flows, err)
+					}
+				})
+			}
+			workers.Wait()
+			if took := time.Since(began); !flows && took > 2*journalTimeout {
+				t.Errorf("they gave up after %v", took)
 			}
 		})
 	}
