@@ -156,9 +156,13 @@ func (h *holding) newStage() play.Stage {
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
 		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
-		Cast: cast, Slack: slack, Room: Casting{Cramped: h.order.Cramped}.Room(),
+		Cast: cast, Until: h.casting().Until, Slack: slack, Room: h.casting().Room(),
 		WithoutFigures: h.order.Lottery != load.Lottery{}, MostThreads: h.Threads, Abreast: h.order.Lottery.Number > 1,
 	}
+}
+
+func (h *holding) casting() Casting {
+	return Casting{h.order.Lottery, h.Job.root.Phases[h.order.phases()-1].To, h.order.Cramped, h.threads}
 }
 
 func (h *holding) cast() Company {
@@ -166,11 +170,10 @@ func (h *holding) cast() Company {
 		return h.company
 	}
 	h.threads = h.play.Threads()
-	casting := Casting{h.order.Lottery, h.Job.root.Phases[h.order.phases()-1].To, h.order.Cramped, h.threads}
 	if h.Cast != nil {
-		h.company = h.Cast(casting)
+		h.company = h.Cast(h.casting())
 	} else {
-		h.company = h.Job.Alone(casting, h.Threads)
+		h.company = h.Job.Alone(h.casting(), h.Threads)
 	}
 	return h.company
 }

@@ -37,7 +37,9 @@ func newPace(resolvers int) pace {
 }
 
 // beware narrows the window where the load may be about to change.
-func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
+func (p *pace) beware() { p.width = min(p.width, wariest) }
+
+const wariest = troupe.ChapterSeconds / 2
 
 // lead returns how far the logs must reach, so that the next window can be whole.
 func (p *pace) lead() int64 {
@@ -75,12 +77,15 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings, points int) {
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings, points int) {
 	// What a round logs should stay in the processors' caches, and its flips should settle in a few rounds.
-	const usualEach, roundsToSettle, narrower, inCalm = 2, 8, 8, 4
+	const usualEach, roundsToSettle, narrower, inCalm, few = 2, 8, 8, 4, 256
 	entries := (found.Logged + found.Watched + found.Counted/2) / usualEach
 	work := max(found.Flips, entries*cue.Allowance/max(p.resolvers, cue.Allowance))
 	far, most := p.idle > 0, int64(widest)
-	if far && found.Flips+points == 0 { // A wider window is dear only where each flip has it all told again.
-		most, work = inCalm*widest, work/inCalm
+	switch { // A wider window is dear only where many flips have it all told again.
+	case far && found.Flips+points == 0:
+		most, work = inCalm*widest, work/(inCalm*inCalm)
+	case far && found.Flips < p.resolvers/few:
+		most, work = 2*widest, work/2
 	}
 	if found.First+1 < cue.Window || cue.Window-cue.Frontier > p.stride {
 		p.stride = (3*p.stride + found.First + 1 - cue.Frontier + 3) / 4

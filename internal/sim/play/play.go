@@ -25,6 +25,8 @@ type Stage struct {
 	Schedule  *load.Schedule
 	Resolvers int
 	Cast      Cast
+	// Until is that of its troupes, or any earlier second.
+	Until int64
 	// Slack returns how many actors the cast could play in the time that a round takes in any case.
 	Slack func() int
 	// Room is the bytes that the play may spend on being quicker.
@@ -176,9 +178,10 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 
 func (p *Play) nextCue(until int64) *troupe.Cue {
 	const worthSharing = 16
+	beyond := max(until, min(until+wariest, p.Until)) // The first round after that second then has a window.
 	cue := &troupe.Cue{
-		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
-		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: p.ration,
+		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete, until),
+		Ahead: min(p.frontier+p.pace.lead(), beyond), Allowance: p.pace.allowance(p.Slack()), Ration: p.ration,
 		Sites: make([]troupe.Orders, len(p.sites)), Team: p.team,
 	}
 	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())
