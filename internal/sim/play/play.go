@@ -88,7 +88,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 		ration: troupe.MostRation,
 	}
 	p.Shares.Lottery, p.intray.addUp = lottery, p.addUp
-	p.beginWithThreads()
+	p.employ(stage.FirstThreads())
 	stage.expectMemory()
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{

@@ -30,9 +30,10 @@ func (s *Stage) thrift() int {
 // replace its troupes.
 func (p *Play) Threads() int { return p.staff.threads }
 
-func (p *Play) beginWithThreads() {
+// FirstThreads returns how many a play begins with, if there are as many.
+func (s *Stage) FirstThreads() int {
 	const resolversEach = 1 << 13
-	p.employ(p.Resolvers/(resolversEach*p.thrift()) + 1)
+	return s.Resolvers/(resolversEach*s.thrift()) + 1
 }
 
 func (p *Play) employ(threads int) {
