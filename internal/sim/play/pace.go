@@ -9,6 +9,8 @@ type pace struct {
 	width     int64
 	// stride is about how far the frontier has lately moved in a round.
 	stride int64
+	// quiet is how far it has moved since a round had many flips.
+	quiet int64
 	// perFlip is about the work that one has lately cost.
 	perFlip int
 	// recent adds up the findings since effort was last reviewed.
@@ -81,10 +83,15 @@ func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings, points int) {
 	entries := (found.Logged + found.Watched + found.Counted/2) / usualEach
 	work := max(found.Flips, entries*cue.Allowance/max(p.resolvers, cue.Allowance))
 	far, most := p.idle > 0, int64(widest)
+	if found.Flips > p.resolvers/few {
+		p.quiet = 0
+	} else {
+		p.quiet += found.First + 1 - cue.Frontier
+	}
 	switch { // A wider window is dear only where many flips have it all told again.
 	case far && found.Flips+points == 0:
 		most, work = inCalm*widest, work/(inCalm*inCalm)
-	case far && found.Flips < p.resolvers/few:
+	case far && p.quiet > widest/2:
 		most, work = 2*widest, work/2
 	}
 	if found.First+1 < cue.Window || cue.Window-cue.Frontier > p.stride {
