@@ -103,11 +103,15 @@ func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bo
 	}
 	stage := play.Stage{
 		Schedule: config.Schedule, Resolvers: config.Roster.Len(), Cast: company(config, random),
-		Slack: slack, Room: config.Room, WithoutFigures: withoutFigures,
+		Slack: slack, Room: config.Room, WithoutFigures: withoutFigures, Until: root.End,
 	}
 	p := play.New(stage, config.Lottery, root.Origin)
 	for rounds := 0; p.Reached < root.End; rounds++ {
-		must.Have(0, p.Advance(t.Context(), root.End, math.MaxInt64))
+		stop := root.End
+		if seed%2 == 0 { // The troupes then log beyond each stop.
+			stop = root.Phases[slices.IndexFunc(root.Phases, func(f keyset.Phase) bool { return f.To > p.Reached })].To
+		}
+		must.Have(0, p.Advance(t.Context(), stop, math.MaxInt64))
 		if random.IntN(4) == 0 {
 			p.Settle()
 		}
