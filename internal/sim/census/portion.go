@@ -85,24 +85,27 @@ func (t *tally) addUpAll(ctx context.Context, columns [][][]byte) error {
 	return err
 }
 
-// deal returns this process's portion, and then each helper's. The largest columns go first, to whoever has least.
+// deal returns this process's portion, and then each helper's. The largest columns go first, to whoever would be done
+// soonest. Sending one takes about as long as adding it up.
 func deal(columns [][][]byte, helpers int) []portion {
-	const handicap = 1 << 18 // A helper begins later by about as long as so many bytes take.
-	sizes, left := make([]int, len(columns)), make([]int, len(columns))
+	const worthSending = 1 << 17
+	sizes, order := make([]int, len(columns)), make([]int, len(columns))
 	for i, parts := range columns {
-		sizes[i], left[i] = bytesIn(parts), i
+		sizes[i], order[i] = bytesIn(parts), i
 	}
-	slices.SortStableFunc(left, func(a, b int) int { return sizes[b] - sizes[a] })
-	portions, taken := make([]portion, 1+helpers), append([]int{0}, slices.Repeat([]int{handicap}, helpers)...)
+	slices.SortStableFunc(order, func(a, b int) int { return sizes[b] - sizes[a] })
+	portions, taken := make([]portion, 1+helpers), make([]int, 1+helpers)
 	for i := range portions {
 		portions[i] = portion{}
 	}
-	for _, column := range left {
-		to := slices.Index(taken, slices.Min(taken))
-		if len(portions[to]) == 0 && sizes[column] < handicap {
-			to = 0
+	for _, column := range order {
+		to, size := 0, sizes[column]
+		if helpers > 0 && size >= worthSending {
+			if least := slices.Min(taken[1:]); 2*(least+size) < taken[0]+size {
+				to = 1 + slices.Index(taken[1:], least)
+			}
 		}
-		portions[to][column], taken[to] = columns[column], taken[to]+sizes[column]
+		portions[to][column], taken[to] = columns[column], taken[to]+size
 	}
 	return portions
 }

@@ -47,8 +47,9 @@ func TestACensusIsTheSameWhoeverAddsItUp(t *testing.T) {
 		"fails":   func(context.Context, []byte) ([]byte, error) { return nil, errors.New("lost") },
 		"babbles": func(_ context.Context, portion []byte) ([]byte, error) { return fmt.Append(nil, len(portion)), nil },
 	} {
+		const helpers = 4 // Each gets a site.
 		var asked sync.WaitGroup
-		asked.Add(3)
+		asked.Add(helpers)
 		counted := func(ctx context.Context, portion []byte) ([]byte, error) {
 			answer, err := helper(ctx, portion)
 			asked.Done()
@@ -57,7 +58,7 @@ func TestACensusIsTheSameWhoeverAddsItUp(t *testing.T) {
 			}
 			return answer, err
 		}
-		sheets.Helpers = []census.Helper{counted, counted, counted}
+		sheets.Helpers = slices.Repeat([]census.Helper{counted}, helpers)
 		if got := must.Have(census.Tally(heldUp{t.Context(), &asked}, sheets)); !reflect.DeepEqual(got, want) {
 			t.Errorf("if a helper %s, got %+v, want %+v", name, got, want)
 		}
