@@ -111,7 +111,11 @@ func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bo
 		if seed%2 == 0 { // The troupes then log beyond each stop.
 			stop = root.Phases[slices.IndexFunc(root.Phases, func(f keyset.Phase) bool { return f.To > p.Reached })].To
 		}
-		must.Have(0, p.Advance(t.Context(), stop, math.MaxInt64))
+		budget := int64(math.MaxInt64)
+		if rounds%3 == 2 { // It then begins a round with some final seconds unread.
+			budget = p.Events
+		}
+		must.Have(0, p.Advance(t.Context(), stop, budget))
 		if random.IntN(4) == 0 {
 			p.Settle()
 		}
