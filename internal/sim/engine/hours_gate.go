@@ -42,7 +42,7 @@ func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_
 		if err := j.drawStake(stake{Index: w.Index}, &drawn); err != nil {
 			return nil, 0, err
 		}
-		drawn = retiming{change: func(b *population.Behaviour, _ draw.Key) { b.Users = 1 }}.of(drawn)
+		drawn = withoutUsers.of(drawn)
 		switch k := slices.IndexFunc(kinds, func(r population.Resolver) bool {
 			return reflect.DeepEqual(r.Behaviours, drawn.Behaviours)
 		}); {

@@ -30,6 +30,9 @@ var retimings = []retiming{
 	{change: lessenJitter, needs: jitters},
 }
 
+// withoutUsers makes those alike who differ only in their users, which bear on nothing but floods.
+var withoutUsers = retiming{change: func(b *population.Behaviour, _ draw.Key) { b.Users = 1 }}
+
 func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 
 // hasten has each timer end up to a tenth early, as prefetching and jitter do. That adds up from the last start.

@@ -62,6 +62,8 @@ func (o *otherLotsOf) do(ctx context.Context, t *thread, position int) (any, err
 		}
 		large[i].Users = s.Users
 	}
+	untouched := j.untouched(played.Shares, len(t.task.shares)-1)
+	large = slices.DeleteFunc(large, func(r population.Resolver) bool { return j.homesOf(&r).isAmong(untouched) })
 	own, err := j.replay(ctx, played, large)
 	swings := make([]swing, len(t.task.shares))
 	for k := 1 + position; k <= otherLots && err == nil; k += t.task.shards {
