@@ -52,7 +52,8 @@ func (p *Pool[R]) scatter(r *round[R], members []*member) {
 }
 
 // repeatRest is a hedge that waits for no tick. Among many machines some always stall for longer than a short
-// round takes. So once the pool's own workers have done most, and have threads to spare for all of the rest, they do.
+// round takes. So the pool's own workers repeat the rest once they have done most and have threads to spare for
+// all of it, or once it is slight beside what they have done.
 func (p *Pool[R]) repeatRest(r *round[R]) {
 	if !r.Urgent || len(p.members) < ManyMachines {
 		return
@@ -62,11 +63,13 @@ func (p *Pool[R]) repeatRest(r *round[R]) {
 	for _, pc := range rest {
 		left += pc.shards.Len()
 	}
-	if 2*left > min(r.direct, sumThreads(p.idle(r, true))) {
+	const slight = 32
+	idle := p.idle(r, true)
+	if len(idle) == 0 || 2*left > min(r.direct, sumThreads(idle)) && slight*left > r.direct {
 		return
 	}
 	for _, pc := range rest {
-		if idle := p.idle(r, true); len(idle) > 0 && !pc.parent.running {
+		if !pc.parent.running {
 			p.divide(pc, idle)
 			p.stats.Raced++
 		}

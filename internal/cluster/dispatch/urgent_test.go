@@ -3,25 +3,26 @@ package dispatch
 import "testing"
 
 func TestAnUrgentRoundDoesNotWaitForATickToRepeatItsLastShards(t *testing.T) {
-	w := newWorld(t, 100, 1, 0)
-	shards := Range{0, 200}
-	id := w.pool.Start(Round{Shards: shards, Urgent: true})
-	w.deliver()
-	const stalling = 10
-	for next := stalling; next < len(w.assigned); next++ {
-		a := w.assigned[next]
-		w.pool.Finish(a.Member, a.Ticket, tallyOf(a.Shards))
+	for each, stalling := range map[int]int{2: 10, 200: 2} {
+		shards := Range{0, 100 * each}
+		w := newWorld(t, 100, 1, 0)
+		id := w.pool.Start(Round{Shards: shards, Urgent: true})
 		w.deliver()
-	}
-	if ticks := w.await(id, shards); ticks > 0 {
-		t.Errorf("took %d ticks", ticks)
-	}
-	computed := 0
-	for _, a := range w.assigned {
-		computed += a.Shards.Len()
-	}
-	if computed > shards.Len()*5/4 {
-		t.Errorf("%d shards were given out for %d", computed, shards.Len())
+		for next := stalling; next < len(w.assigned); next++ {
+			a := w.assigned[next]
+			w.pool.Finish(a.Member, a.Ticket, tallyOf(a.Shards))
+			w.deliver()
+		}
+		if ticks := w.await(id, shards); ticks > 0 {
+			t.Errorf("took %d ticks", ticks)
+		}
+		computed := 0
+		for _, a := range w.assigned {
+			computed += a.Shards.Len()
+		}
+		if computed > shards.Len()*5/4 {
+			t.Errorf("%d shards were given out for %d", computed, shards.Len())
+		}
 	}
 }
 
