@@ -124,6 +124,7 @@ Read these ten first:
 |---|---|
 | [embedded-mode](embedded-mode.md) | How a command runs without a cluster |
 | [coordinator-tier](coordinator-tier.md) | Whether there is one coordinator or a tier |
+| [rounds-on-small-machines](rounds-on-small-machines.md) | How the censuses and the verdicts are kept short on hundreds of workers |
 | [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
 | [results-on-the-workers](results-on-the-workers.md) | How finished work outlives a coordinator |
 | [abandoned-runs](abandoned-runs.md) | What becomes of runs that nobody awaits, or that do not fit |
