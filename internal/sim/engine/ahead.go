@@ -112,8 +112,8 @@ func (c *confirmation) early() int {
 	case c.Job.plan.Limits == nil, slices.Min(s.Census.MostFrom) == keyset.Never:
 		return 0
 	case slices.ContainsFunc(s.Played, (*playedPhase).dropped):
-		if c.hasIdle(2) { // The records' play has left its threads.
-			return mostEarly
+		if c.hasIdle(2) { // The records' play has left its threads, but the memory may not hold more.
+			return min(mostEarly, c.abreast(true))
 		}
 		return min(mostEarly, idle)
 	case s.Played == nil && slices.Min(s.Census.OverFrom) != keyset.Never && c.hasIdle(ample):
