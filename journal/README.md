@@ -147,6 +147,7 @@ Read these ten first:
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [crews](crews.md) | How a play outlasts slow and lost machines |
 | [who-conducts](who-conducts.md) | Why a coordinator conducts, and which workers a play hires |
+| [sums-and-spares](sums-and-spares.md) | What sums at the coordinators and spare troupes gain on small workers |
 | [conductors-time](conductors-time.md) | Where a conductor's own time goes, and what shortened it |
 | [whole-runs](whole-runs.md) | How a sweep fills a cluster |
 | [scheduler-on-machines](scheduler-on-machines.md) | What the scheduler gains on 32 machines |

@@ -29,7 +29,7 @@ Both were built: 0ba0077c gives each play to two crews of half the width and tak
 
 The spare costs every calm run about half as much again, and on a small cluster half of its width. It helps only while one crew has no slow machine, which on 32 shared machines was rare. A timing of both on a quiet machine failed, since the spare's runs outlasted the 120 s that those without it just met. It was not repeated.
 
-A spare *troupe* for each range was not built. Its answers are changes to what it has told before, so it would have to give the same bytes as the first throughout, which a chain of hashes could check. It would double the 50 MB that the conductor takes in, to save perhaps half of the 0.8 to 1.9 s that the slowest troupes cost on 32 machines.
+A spare *troupe* for each range was [built only later](sums-and-spares.md). Its answers are changes to what it has told before, so it would have to give the same bytes as the first throughout, which a chain of hashes could check. It would double the 50 MB that the conductor takes in, to save perhaps half of the 0.8 to 1.9 s that the slowest troupes cost on 32 machines.
 
 What is kept of the idea is *reserves*: idle workers that the conductor knows of, and that take a shed troupe at once.
 
