@@ -39,14 +39,13 @@ The simpler design is 1ac9feaf, which only moves troupes. These are the play's s
 |---|--:|--:|--:|
 | Calm | 2.6 to 3.0 | 3.0 to 3.2 | 2.4 |
 | Stalls | 2.8 to 3.6 | 2.8 to 3.0 | 3.3 to 4.2 |
-KILLROW
 
 | Machines | 44 troupes | 44, and 44 spares |
 |---|--:|--:|
 | The first cluster | 3.00, 2.90, 2.64, 2.39, 3.01 | 2.56, 2.95, 2.28, 2.62, 3.31 |
 | The second | 3.37, 2.83, 2.91, 3.38, 3.18 | 3.49, 2.79, 3.09, 2.88, 3.03 |
 
-**On calm machines spares gain 2%, which is within the noise.** They are kept because stalls and losses then cost nothing, and because the chance that some troupe stalls grows with the crew. The price is 400 lines, and twice the play's processor time on workers that were idle. Where workers share cores without knowing it, as on the one machine, a calm play takes 13% longer. A wider crew is better in calm, so spares get only the workers that the crew leaves.
+**On calm machines spares gain 2%, which is within the noise.** They are kept because stalls and losses then cost nothing, and because the chance that some troupe stalls grows with the crew. The price is 300 lines, and twice the play's processor time on workers that were idle. Where workers share cores without knowing it, as on the one machine, a calm play takes 13% longer. A wider crew is better in calm, so spares get only the workers that the crew leaves.
 
 ## Using the waits
 
@@ -55,7 +54,6 @@ KILLROW
 | A far troupe gets ahead between cues, always equally far: a troupe's seconds within exchanges, of 64 | 0.48 | 0.37 |
 | The play, on one machine | 2.7 to 3.4 | 2.6 to 3.0 |
 | Exchanges, on machines | 77 to 84 | 72 to 80 |
-EARLYROW
 
 ## Not kept, and not built
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/crew"
 	"halvard.example/rollcall/internal/cluster/link"
 )
@@ -44,7 +45,7 @@ func (c *Coordinator) spread(ctx context.Context, order link.Order) {
 // gather does so for the seats of an order's cue.
 func (c *Coordinator) gather(ctx context.Context, order link.Order) {
 	began := time.Now()
-	summed := crew.Gather(ctx, order.Cue, func(ctx context.Context, worker string, cue *link.Cue) ([]byte, error) {
+	ask := func(ctx context.Context, worker string, cue *link.Cue) ([]byte, error) {
 		single := order
 		single.Cue = cue
 		answer, err := c.call(ctx, worker, single, false)
@@ -52,7 +53,8 @@ func (c *Coordinator) gather(ctx context.Context, order link.Order) {
 			return nil, err
 		}
 		return answer.Told, nil
-	})
+	}
+	summed := crew.Gather(ctx, order.Cue, memory.Budget()/4, ask)
 	if summed > 0 {
 		c.metrics.summed.Add(float64(summed))
 		c.log.Debug("added up answers", "cue", order.Cue.Number, "seats", len(order.Cue.Seats), "summed", summed,

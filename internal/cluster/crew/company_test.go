@@ -78,6 +78,16 @@ func TestSumsCountEachPositionOnceWhateverHappens(t *testing.T) {
 	}
 }
 
+func TestAGathererWithoutRoomPassesAnswersOn(t *testing.T) {
+	inTheatre(t, 20, func(t *testing.T, th *theatre) {
+		th.room = 1 << 10
+		th.mustPerform(calm)
+		if th.summed > 0 {
+			t.Errorf("%d answers were added up", th.summed)
+		}
+	})
+}
+
 func TestNoWorkerSetsThePace(t *testing.T) {
 	var usual time.Duration
 	inTheatre(t, 8, func(_ *testing.T, th *theatre) { usual = th.mustPerform(calm) })

@@ -18,6 +18,8 @@ const (
 	FewestSummed = 6
 	// A sum leaves out the last of so many awaited answers.
 	oneLateIn = 5
+	// swelling is about how many times its bytes an answer takes once it is decoded.
+	swelling = 24
 	// longestHold is well under what a move costs, so that nobody is shed for a neighbour's delay.
 	longestHold = 100 * time.Millisecond
 )
@@ -35,15 +37,15 @@ type arrival struct {
 }
 
 // Gather gives a cue to all of its Seats. Unless ctx ends first, it has it Hear each one's first answer, and the
-// mishaps before that. It returns how many answers went into sums.
-func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
+// mishaps before that. It decodes only what fits some bytes of room, and returns how many answers went into sums.
+func Gather(ctx context.Context, cue *link.Cue, room int64, ask Ask) (summed int) {
 	arrivals := make(chan arrival, len(cue.Seats))
 	var adding atomic.Bool
 	adding.Store(len(cue.Seats) >= FewestSummed)
 	for _, seat := range cue.Seats {
 		go func() {
 			a := race(ctx, cue, seat, ask)
-			if a.err == nil && adding.Load() {
+			if a.err == nil && adding.Load() && int64(len(a.told))*swelling <= room/int64(len(cue.Seats)) {
 				a.answer, a.err = Decode(a.told)
 			}
 			if ctx.Err() == nil { // Otherwise its error is not the worker's.
@@ -58,7 +60,7 @@ func Gather(ctx context.Context, cue *link.Cue, ask Ask) (summed int) {
 		select {
 		case a := <-arrivals:
 			awaited--
-			if a.err != nil || !adding.Load() {
+			if a.err != nil || a.answer == nil || !adding.Load() {
 				cue.Hear(a.parcel())
 				break
 			}

@@ -48,6 +48,7 @@ type theatre struct {
 	farCues       int
 	castings      int
 	summed        int
+	room          int64
 	gatherersLife func() time.Duration
 	// early is what the conductor has been told so.
 	early load.Rate
@@ -84,7 +85,7 @@ func newTheatre(t *testing.T, workers int) *theatre {
 		t: t, crew: crew.New(handOf(0)), perCue: time.Millisecond, slowness: map[string]float64{},
 		mishap: map[string]func(link.Seat) error{}, quirks: map[string]load.Rate{}, cast: map[string]int{},
 		busy: map[string]time.Time{}, troupes: map[copyOf]*standIn{},
-		gatherersLife: func() time.Duration { return time.Hour },
+		gatherersLife: func() time.Duration { return time.Hour }, room: 1 << 30,
 	}
 	th.hire(1, workers)
 	return th
@@ -135,7 +136,7 @@ func (th *theatre) Far(ctx context.Context, far *link.Cue, _ bool) error {
 				var life time.Duration
 				th.change(func() { life = th.gatherersLife() })
 				living, die := context.WithTimeout(ctx, life)
-				summed := crew.Gather(living, &cue, th.ask)
+				summed := crew.Gather(living, &cue, th.room, th.ask)
 				th.change(func() { th.summed += summed })
 				lost = living.Err() != nil
 				die()
