@@ -35,7 +35,7 @@ func Pack(value encoding.BinaryMarshaler) ([]byte, error) {
 	if len(data) < worthCompressing {
 		return append([]byte{plain}, data...), err
 	}
-	return packer.EncodeAll(data, []byte{compressed}), err
+	return packer.EncodeAll(data, append(make([]byte, 0, len(data)/2), compressed)), err
 }
 
 // Unpack reads what Pack wrote.

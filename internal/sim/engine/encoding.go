@@ -28,6 +28,15 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 	return append(appendCounts(data, len(field)), field...)
 }
 
+// withFields is appendField for several long ones, which it copies only once.
+func withFields(data []byte, fields [][]byte) []byte {
+	pieces := [][]byte{data}
+	for _, field := range fields {
+		pieces = append(pieces, appendCounts(nil, len(field)), field)
+	}
+	return slices.Concat(pieces...)
+}
+
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
 	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind), t.byHome, int(t.spared))
@@ -36,14 +45,12 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 		most = 1
 	}
 	data = appendCounts(t.look.Append(data), t.lottery.Number, t.lottery.Candidate, most, len(t.shares))
-	for _, shares := range t.shares {
-		data = appendField(data, shares)
+	var packed []byte
+	var err error
+	if t.errand != nil {
+		packed, err = pack(&t.errand)
 	}
-	if t.errand == nil {
-		return appendCounts(data, 0), nil
-	}
-	packed, err := pack(&t.errand)
-	return appendField(data, packed), err
+	return withFields(data, append(slices.Clip(t.shares), packed)), err
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.

@@ -103,13 +103,13 @@ func (p *Play) String() string { return fmt.Sprint("lottery ", p.Lottery.Number)
 // MarshalBinary encodes the play for a process of the same Version. Nearly all of it is the legs' shares, which follow
 // the rest as they are.
 func (p *Play) MarshalBinary() ([]byte, error) {
-	rest, shares := *p, make([][]byte, 0, 2*len(p.Legs))
+	rest, shares := *p, make([][]byte, len(p.Legs))
 	rest.Legs = slices.Clone(p.Legs)
 	for i, leg := range p.Legs {
-		shares, rest.Legs[i].Shares = append(shares, appendCounts(nil, len(leg.Shares)), leg.Shares), nil
+		shares[i], rest.Legs[i].Shares = leg.Shares, nil
 	}
 	text, err := json.Marshal(&rest)
-	return slices.Concat(slices.Insert(shares, 0, appendField(nil, text))...), err
+	return withFields(appendField(nil, text), shares), err
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
