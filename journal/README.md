@@ -24,6 +24,7 @@ Read these ten first:
 | [trails](trails.md) | How a play follows an earlier one after a moved date |
 | [cost-of-a-try](cost-of-a-try.md) | What a played try costs, and why there is no tape |
 | [wait-of-the-play](wait-of-the-play.md) | Where a play's wait goes, and how little memory it can do with |
+| [threads-follow-work](threads-follow-work.md) | Why small plays cost as much as large ones, and fewer exchanges for far troupes |
 | [one-pass](one-pass.md) | How often a resolver's quiet life is simulated |
 | [quiet-life](quiet-life.md) | What a whole resolver costs |
 | [instructions-of-a-life](instructions-of-a-life.md) | Why a resolver's life did not get twice as cheap |

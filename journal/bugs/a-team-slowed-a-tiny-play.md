@@ -12,4 +12,6 @@
 | 900, for six days | 7.3, 19 | 4.4, 4 | |
 | 3,000, for six days | 11.3, 33 | 14.8, 23 | |
 
+[A later rule](../threads-follow-work.md) took the place of that number.
+
 **Test.** None, since only the wait changes. The play's own tests keep the team at every size.

@@ -12,6 +12,6 @@
 //
 // No second's load depends on its own share, so everything up to the first such draw is final. That is the frontier.
 // What lies before it goes to the gauges (read.go).
-// Guesses, windows (pace.go) and the number of troupes decide only how soon it moves, and never the result.
+// Guesses, windows (pace.go), threads (threads.go) and troupes decide only how soon it moves, and never the result.
 // A troupe that is lost takes nothing final with it: another plays its resolvers up to the frontier.
 package play
