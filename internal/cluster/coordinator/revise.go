@@ -100,7 +100,7 @@ func (r *reviser) mostRows() int {
 		return 0
 	}
 	// Each worker binds the job and plays the caches for itself, so any number of them is worth at most so many.
-	const mostWorth = 32
+	const mostWorth = 96
 	theirs := int64(r.threads())
 	quicker := resolvers / costInRound * threads / max(theirs*mostWorth/(theirs+mostWorth), threads)
 	return int(min(max(quicker, min(few, resolvers/costInRound)), room/phases/replayedBytes))
