@@ -66,6 +66,7 @@ Read these ten first:
 | [previewing-amendments](previewing-amendments.md) | How an amendment is shown before it is saved |
 | [sites-that-arrive](sites-that-arrive.md) | How a site arrives or changes in mid-rollover |
 | [cost-of-an-update](cost-of-an-update.md) | How an update comes to cost what it changes |
+| [inventories-on-small-machines](inventories-on-small-machines.md) | Where an inventory's time goes in a cluster, and when an update is revised |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
 | [access-rules](access-rules.md) | How the importer tells whom a cache admits |
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |

@@ -332,6 +332,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [limit-raised-before-bad-news](limit-raised-before-bad-news.md) | Limits that were loosened before the bad news opened the gate |
 | [listed-links-were-not-read](listed-links-were-not-read.md) | Sound packets and files were misread or refused |
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
+| [listing-called-a-sound-inventory-damaged](listing-called-a-sound-inventory-damaged.md) | After an update of one owner, a sound inventory was called damaged |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
 | [lone-replica-began-again](lone-replica-began-again.md) | A lone replica began an empty journal, and its backup replaced the good one |
