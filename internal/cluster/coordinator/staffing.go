@@ -17,8 +17,8 @@ const (
 	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
 	leastSpeed = 0.4
-	// mostReserves is how many idle workers a conductor is told of, in case it loses one of its crew.
-	mostReserves = 6
+	// A conductor is told of so many idle workers, or of one for each few of its crew, in case it loses some.
+	fewestReserves, reserveOneIn = 6, 4
 	// For more than mostNear workers, a hop costs less than one coordinator's cueing them all and adding them up.
 	mostNear = 32
 )
@@ -61,7 +61,8 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 		case quickens || lack > 0 || len(p.crew) == 0:
 			brief.Hired, p.crew = append(brief.Hired, hand), append(p.crew, w.Instance)
 			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
-		case useful && w.plays == 0 && len(p.crew) > 1 && len(brief.Reserves) < mostReserves:
+		case useful && w.plays == 0 && len(p.crew) > 1 &&
+			len(brief.Reserves) < max(fewestReserves, len(p.crew)/reserveOneIn):
 			brief.Reserves = append(brief.Reserves, hand)
 		case useful && w.maySpare() && len(brief.Spares) < len(brief.Hired) && len(p.crew) > 1 && !begun &&
 			p.turn() < lastTurn:
