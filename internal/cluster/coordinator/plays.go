@@ -188,8 +188,8 @@ func (c *Coordinator) callOff(ctx context.Context, p *ledPlay) {
 		return
 	}
 	if next, _, _ := c.route(p.conductor, false); next != nil { // Otherwise it expires.
-		stop := link.Order{Brief: &link.Brief{Key: p.key, Stop: true}}
-		go func() { _, _ = next.link.Call(context.WithoutCancel(ctx), p.conductor, stop) }()
+		conductor, stop := p.conductor, link.Order{Brief: &link.Brief{Key: p.key, Stop: true}}
+		go func() { _, _ = next.link.Call(context.WithoutCancel(ctx), conductor, stop) }()
 	}
 }
 
