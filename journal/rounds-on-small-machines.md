@@ -48,15 +48,21 @@ An inventory's verdicts are not presumed, since the leader keeps their tallies f
 
 ## Figures
 
-These are from 96 workers of one core under two coordinators of eight cores. The two columns are different clusters, and clusters differ by up to a third. The later one was the slower, by its verdicts' processor time.
+These are every calm run of `halvard` on one cluster of 96 workers of one core, under two coordinators of eight cores. The builds took turns. The first run of each was cold.
 
-| `halvard`, seconds, two runs each | Before | With helpers of equal parts, and presuming |
+| Seconds | 2e2a6d3a | c385dd49 |
 |---|--:|--:|
-| Adding up the first census | 0.23, 0.20 | 0.38, 0.18 |
-| Adding up the closer one, and hiring | 0.09, 0.09 | 0.11, 0.13 |
-| From the play's end to the verdicts' | 0.51, 0.48 | 0.25, 0.19 |
+| The first census | 0.40, 0.13, 0.35 | 0.26, 0.08, 0.08, 0.06, 0.07 |
+| Adding it up | 0.22, 0.23, 0.19 | 0.26, 0.30, 0.19, 0.15, 0.18 |
+| The closer census | 0.32, 0.30, 0.24 | 0.19, 0.14, 0.13, 0.12, 0.12 |
+| Adding that up | 0.08, 0.09, 0.09 | 0.11, 0.09, 0.06, 0.06, 0.09 |
+| From the play's end to the verdicts' | 0.63, 0.63, 0.53 | 0.25, 0.37, 0.38, 0.35, 0.31 |
+| From there to the seal | 0.05, 0.08, 0.05 | 0.06, 0.09, 0.05, 0.04, 0.07 |
+| **The medians together** | **1.64** | **0.90** |
 
-In the run of 0.38 the hosts took 23% of the coordinators' time. Five coordinators have not been timed on real machines. By the columns' sizes the leader then keeps a third of a census, against two thirds here.
+- **One helper shows no clear gain.** It gets a third of the columns. Four would get two thirds, but have not been timed on real machines.
+- The changes to the tail were not timed singly, and the play had changed too. So it is not known by how much the presumed verdicts slow its last exchanges.
+- On one machine only the sheets' form differs. Four workloads' tallies gave the same censuses, in the same processor time within the noise.
 
 ## Looked at, and left
 
