@@ -48,7 +48,14 @@ A part costs about five units of work for each page and site, and this play has 
 | A sweep of a hundredth at 2%, seeds 1 to 6 | Stopped at 30 | 11.0 | Over 757 | 231 |
 | `remedy` for a fiftieth of `with-limits`, seed 1 | Stopped at 50, after 97 of 103 rehearsals | 42.2 | Over 1,088 | 1,021 |
 
-**So the first row takes 4.4 to 5.8 times fewer, and 4.9 by the medians.** One thread takes 25, for 29 to 32.
+**So the first row takes 4.4 to 5.8 times fewer, and 4.9 by the medians.** That is a little short of the aim of 35 to 38 core-seconds. One thread takes 25, for 29 to 32.
+
+Small plays with much work are cast again, and wait no longer. These are single runs of a hundredth, before and after the rule alone.
+
+| | `echoing-storm` | `nightly-storm` | `starved-spill` | `recurring` | `ttl-1h` |
+|---|--:|--:|--:|--:|--:|
+| Seconds | 2.0, 1.9 | 2.8, 2.7 | 2.5, 2.1 | 5.1, 4.4 | 5.7, 4.6 |
+| Core-seconds | 12, 12 | 27, 15 | **16, 23** | 58, 38 | 42, 38 |
 
 ## Each change by itself
 
@@ -64,7 +71,7 @@ These are core-seconds of the same run. Those on one thread ran side by side on 
 | Huge pages for plays that go abreast | The kernel, on 32 busy cores, two runs | 4.0, 5.2 | 1.1, 3.4 |
 | Helpers that never stay, for 2 ms | All, on 32 idle cores, one run | 58 | 53.5 |
 
-Helpers that never stay also took a hundredth of `starved-spill` from 23 core-seconds to 12, but its wait from 2.1 s to 2.6. So they now stay for 64 µs for each of the team's threads.
+Helpers that never stay also took a hundredth of `starved-spill` from 23 core-seconds to 12, but its wait from 2.1 s to 2.6. So they now stay for 64 µs for each of the team's threads, which was not timed by itself.
 
 ## Fewer exchanges for far troupes
 
@@ -84,6 +91,7 @@ Answers are now sorted by stripe first. That leaves the conductor 400,000 lists 
 ## What is left
 
 - **The cast of a one-core troupe** takes 130 to 270 ms for 32,000 resolvers, and has [no function to speak of](instructions-of-a-life.md). It was not changed.
+- **Twice the work for each thread of the first two lotteries** took a tenth of `halvard` from 2.9 s to 2.5 in one run. It was not timed on other inputs, and is not in the tree.
 - **A site's blocks are built on one thread.** That is 0.33 s of `halvard`'s play on eight ideal cores, three quarters of it beside an exchange.
 - **`remedy` on a small population** is no longer held up by its plays, which are a ninth of it. The check of luck is a third: each hastened replay has a profile of its own, so the whole resolver plays each start.
 
