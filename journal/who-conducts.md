@@ -31,6 +31,8 @@ On one cluster `halvard` had taken 6.4 to 8.9 s, and now took 3.7 to 5.1, with 0
 
 With 40 workers on a busy machine, a coordinator and four workers were struck together. The play stood still for 0.5 s if the conductor was killed and 1.7 if it froze, and for 0.5 and 0.6 if it was the leader. Each was tried once.
 
+On 96 workers, killing the leader and ten of them added 0.5 to 1 s to `halvard`. But two runs of its `go` took 8.9 and 11.7 s, where calm ones of other seeds took 6.0 and 6.6. The leader had conducted the longest lottery. In the slower run that then went to a worker of one core, since two other plays had divided the last podium's worth by three. A play keeps a podium busy for far less than that. So each now counts as half, and the leader conducts only once its peers have two each. That was not timed again.
+
 ## Stolen time
 
 On another cluster the podium gained little: 6.1 to 8.7 s. One coordinator's host took 70% of the time that it wanted. There the conductor needed 0.9 and 1.8 s between exchanges, and on the other 0.7. Workers were alike, and their speed in the rounds had not shown it.
@@ -42,6 +44,8 @@ On another cluster the podium gained little: 6.1 to 8.7 s. One coordinator's hos
 | The same, by how late a timer had woken them | 1.0 | 7.2 | 6.9 |
 
 The same machines were worst for minutes. So each node tells the stolen share that Linux counts, and the leader ranks by it. A timer's lateness foretells as much, and would see a crowded container too, but a busy one-core worker delays its own timers.
+
+With all this, and the rest of the work on rounds and sums, `halvard` took 3.2 to 3.8 s on machines where it had taken 6.3 and 7.7. Ranking by stolen time was not timed by itself. In three plays after it, the latest workers were mostly ordinary ones.
 
 ## Widths
 

@@ -22,6 +22,8 @@ type candidate struct {
 	plays int
 	// stalls is set if its host takes far more of its time than is usual.
 	stalls bool
+	// leads is set for the leader's own podium.
+	leads bool
 	// lot differs from rehearsal to rehearsal, so that those which begin at once mostly have different workers.
 	lot uint64
 }

@@ -67,9 +67,14 @@ func (c *Coordinator) livePodiums(yield func(*member, *link.Node) bool) {
 	}
 }
 
-// A podium has podiumsPart of its coordinator's threads, and the links have the rest. The leader's counts for less,
-// since it also adds up the rounds, and a play elsewhere outlives it.
-const podiumsPart, leadersPart = 0.75, 0.75
+const (
+	// A podium has podiumsPart of its coordinator's threads, and the links have the rest.
+	podiumsPart = 0.75
+	// Each further play counts as playsPart of one, since it mostly waits for its troupes.
+	playsPart = 0.5
+	// Among podiums, the leader's counts for less: it also adds up the rounds, and a play elsewhere outlives it.
+	leadersPart = 0.6
+)
 
 // podiums lists those that could conduct a play. The lock is held.
 func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
@@ -85,9 +90,7 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 				podium.plays++
 			}
 		}
-		if !m.peer {
-			podium.rank *= leadersPart
-		}
+		podium.leads = !m.peer
 		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
 			all = append(all, podium)
 		}
@@ -96,17 +99,23 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 	return all
 }
 
-// strongerPodium returns the best that would conduct a crew more quickly than some worker, even if that were idle, or
-// nil. The worker has a head start, which is greater in a small crew: its own troupe is cued without a network.
-func strongerPodium(podiums []candidate, worker candidate, workers, shards int) (best *candidate) {
+// strongerPodium returns the best that would conduct a crew more quickly than an idle worker with some threads and
+// memory, or nil. The worker has a head start, which is greater in a small crew: its own troupe needs no network.
+func strongerPodium(podiums []candidate, threads int, memory int64, workers, shards int) (best *candidate) {
 	if workers < 2 || shards < fewestShardsShared {
 		return nil
 	}
-	most := max(worker.rank, 1) * float64(min(worker.Threads, conductorsThreads)) * (1 + 2/float64(workers))
+	least, most := float64(threads)*(1+2/float64(workers)), 0.0
 	for i, podium := range podiums {
-		worth := podium.rank * min(podiumsPart*float64(podium.Threads)/float64(1+podium.plays), conductorsThreads)
-		hasRoom := podium.Memory/int64(1+podium.plays) >= min(worker.Memory, int64(shards)*bytesPerShard)
-		if worth > most && hasRoom {
+		free := podiumsPart * float64(podium.Threads) / (1 + playsPart*float64(podium.plays))
+		worth := podium.rank * min(free, conductorsThreads)
+		if worth <= least || podium.Memory/int64(1+podium.plays) < min(memory, int64(shards)*bytesPerShard) {
+			continue
+		}
+		if podium.leads {
+			worth *= leadersPart
+		}
+		if worth > most {
 			best, most = &podiums[i], worth
 		}
 	}
@@ -124,7 +133,7 @@ func (c *Coordinator) hasOutgrown(p *ledPlay) bool {
 	}
 	for _, node := range c.liveWorkers {
 		if node.Instance == p.conductor {
-			return strongerPodium(c.podiums(p), candidate{Node: node, rank: far}, len(p.crew), p.shards) != nil
+			return strongerPodium(c.podiums(p), far*node.Threads, node.Memory, len(p.crew), p.shards) != nil
 		}
 	}
 	return false

@@ -76,7 +76,7 @@ func (c *Coordinator) hire(p *ledPlay) link.Brief {
 func (c *Coordinator) appoint(p *ledPlay, all []candidate, wanted int) {
 	first := bestConductor(all, p.deposed)
 	workers := min((wanted-1)/all[first].Threads+1, len(all))
-	podium := strongerPodium(c.podiums(p), all[first], workers, p.shards)
+	podium := strongerPodium(c.podiums(p), all[first].Threads, all[first].Memory, workers, p.shards)
 	if podium == nil {
 		all[0], all[first] = all[first], all[0]
 		p.conductor = all[0].Instance

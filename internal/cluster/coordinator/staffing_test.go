@@ -37,17 +37,37 @@ func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
 		workers        int
 		want           bool
 	}{
-		"many small workers":        {machine(8, 0, ample), machine(1, 0, 4<<30), 64, true},
-		"and three other plays":     {machine(8, 3, ample), machine(1, 0, 4<<30), 64, true},
-		"and a play for each core":  {machine(8, 8, ample), machine(1, 0, 4<<30), 64, false},
-		"as small as they are":      {machine(1, 0, ample), machine(1, 0, 4<<30), 64, false},
-		"with less memory":          {machine(8, 0, 1<<30), machine(1, 0, 4<<30), 64, false},
-		"a lone worker":             {machine(64, 0, ample), machine(1, 0, 4<<30), 1, false},
-		"large workers":             {machine(64, 0, ample), machine(8, 0, ample), 8, false},
-		"two workers half its size": {machine(8, 0, ample), machine(4, 0, ample), 2, false},
+		"many small workers":          {machine(8, 0, ample), machine(1, 0, 4<<30), 64, true},
+		"and three other plays":       {machine(8, 3, ample), machine(1, 0, 4<<30), 64, true},
+		"and two plays for each core": {machine(8, 16, ample), machine(1, 0, 4<<30), 64, false},
+		"as small as they are":        {machine(1, 0, ample), machine(1, 0, 4<<30), 64, false},
+		"with less memory":            {machine(8, 0, 1<<30), machine(1, 0, 4<<30), 64, false},
+		"a lone worker":               {machine(64, 0, ample), machine(1, 0, 4<<30), 1, false},
+		"large workers":               {machine(64, 0, ample), machine(8, 0, ample), 8, false},
+		"two workers half its size":   {machine(8, 0, ample), machine(4, 0, ample), 2, false},
 	} {
-		if got := strongerPodium([]candidate{c.podium}, c.worker, c.workers, shards) != nil; got != c.want {
+		got := strongerPodium([]candidate{c.podium}, c.worker.Threads, c.worker.Memory, c.workers, shards) != nil
+		if got != c.want {
 			t.Errorf("%s: the podium conducts: %t", name, got)
+		}
+	}
+}
+
+// A go's two longest plays must outlive the leader, and still find a podium if that is the only one left.
+func TestTheLeaderConductsLast(t *testing.T) {
+	podium := func(plays int, leads bool) candidate {
+		return candidate{Node: &link.Node{Threads: 8, Memory: 64 << 30}, rank: 0.7, plays: plays, leads: leads}
+	}
+	for _, c := range []struct {
+		podiums []candidate
+		want    int
+	}{
+		{[]candidate{podium(0, true), podium(1, false)}, 1},
+		{[]candidate{podium(0, true), podium(2, false)}, 0},
+		{[]candidate{podium(3, true)}, 0},
+	} {
+		if got := strongerPodium(c.podiums, 1, 4<<30, 64, 1000); got != &c.podiums[c.want] {
+			t.Errorf("among %+v, %+v conducts", c.podiums, got)
 		}
 	}
 }

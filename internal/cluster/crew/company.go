@@ -1,4 +1,4 @@
-// Package crew keeps the troupes of one play on a few workers, for the worker that conducts it.
+// Package crew keeps the troupes of one play on a few workers, for whoever conducts it.
 //
 // Each troupe has a seat: a worker, and a range of positions. The seats and the vacant ranges always hold each position
 // exactly once. An answer may be the sum of several seats' (gather.go). It is kept with those, and only while all of

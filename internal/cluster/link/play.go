@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// A Brief asks a worker to conduct a play, or to go on with that. A leader sends the next as soon as it has the
+// A Brief asks a worker or a podium to conduct a play, or to go on. A leader sends the next as soon as it has the
 // Report, and a conductor that gets none for some seconds gives up.
 type Brief struct {
 	// Key names the play, however far it has come. Began is by the leader's clock, and lines plays up for memory.
