@@ -55,7 +55,7 @@ type Look struct {
 	Sources int64 `json:"sources,omitempty"`
 	// Jumped names the blob in which a run keeps the addresses that jumped, so that the gate can weigh them again.
 	Jumped string `json:"jumped,omitempty"`
-	// Places says where the jumps of a departure were captured, each by its subfolder and its server's address.
+	// Places says where the jumps were captured, each by its subfolder and its server's address.
 	Places []string `json:"places,omitempty"`
 }
 

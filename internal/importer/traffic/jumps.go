@@ -130,7 +130,6 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
 	result.addBehind(zone, timely)
-	result.addPlaces(files)
 	result.addUnheard(zone, files)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
@@ -216,18 +215,22 @@ func (j *Jumps) add(earlier *Jumps) {
 	for _, jump := range j.Jumps {
 		known[jump.Address] = true
 	}
+	had := len(j.Jumps)
 	for _, jump := range earlier.Jumps {
 		if !known[jump.Address] {
 			j.Jumps = append(j.Jumps, jump)
-			j.Until, j.Sources = earlier.Until, max(j.Sources, earlier.Sources)
 		}
+	}
+	if len(j.Jumps) > had {
+		j.Until, j.Sources = earlier.Until, max(j.Sources, earlier.Sources)
+		j.Places = union(j.Places, earlier.Places)
 	}
 }
 
 func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) *Jumps {
 	result, s := &Jumps{}, search{Zone: z, files: files, standing: map[netip.Addr]bool{}}
 	for _, source := range z.Standing.Sources {
-		s.standing[source] = true
+		s.standing[source] = !z.Standing.Slight
 	}
 	var covered capture.Coverage
 	for _, file := range files {
@@ -246,6 +249,11 @@ func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) 
 	for part := range found {
 		result.Jumps, result.Sources = append(result.Jumps, found[part]...), result.Sources+sources[part]
 	}
+	var jumped []netip.Addr
+	for _, jump := range result.Jumps {
+		jumped = append(jumped, jump.Address)
+	}
+	result.Places = placesOf(jumped, result.Until, files)
 	return result
 }
 

@@ -14,10 +14,10 @@ import (
 
 // A look is news of a saved departure only if it has looked where that was found.
 
-// standingJumps returns those of a run's departures in the traffic.
+// standingJumps returns those of a run's departures in the traffic, or else of its latest look there.
 func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (standing traffic.Standing, _ error) {
 	for _, look := range run.Watch {
-		if look.Jumped == "" || look.Departures == nil {
+		if look.Jumped == "" {
 			continue
 		}
 		sources, err := readList(ctx, svc, look.Jumped)
@@ -25,9 +25,9 @@ func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (s
 			return standing, err
 		}
 		standing.Sources, standing.Last = append(standing.Sources, sources...), max(standing.Last, look.At.Unix())
-		standing.Places = append(standing.Places, look.Places...)
+		standing.Places, standing.Slight = append(standing.Places, look.Places...), look.Departures == nil
 	}
-	if standing.Sources == nil {
+	if standing.Sources == nil || standing.Slight {
 		return standing, nil
 	}
 	slices.SortFunc(standing.Sources, netip.Addr.Compare)

@@ -69,9 +69,8 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if round.At.Unix()-found.Until > traffic.StaleAfter {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
-	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures()}
-	if look.Departures != nil {
-		look.Places = found.Places
+	look := report.Look{
+		At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures(), Places: found.Places,
 	}
 	// Only a later capture lifts a jump. One that ends no later may only have been weighed by other users or limits.
 	endsAlike := func(saved report.Look) bool {
