@@ -21,3 +21,5 @@
 In seed 30112 of the random test of hindsight, a life of the profile `rfc5011` fails, and validates once it has a look. The switch comes 31.2 days after the publication. The same code drew its hour anew, but nothing had fixed that: it has no birth, and first restarts after it has seen the key. So the "true" life is only another draw.
 
 It fails if it first sees the key in the last 54 minutes of the day after the publication, which is 3.7% of that day. Of 5,000 such rows, 170 fail without the look and 193 with it, and 186 are expected. A program without jitter [has the verdict of its drawn hour](probe-between-switch-and-hold-down.md). The plan breaks `ksk-pre-publication`, so with limits it is `undecided`.
+
+**A later fix.** A tester found that a look with a pending key still drew the hour: over half of 100 rows validated, and none without the look. Its `pending_since` dates a probe, so the next one now comes a whole number of intervals after that. It is drawn only for a program with jitter, or a date without an hour. The test is `TestAPendingKeyGivesTheHourOfTheProbes`.

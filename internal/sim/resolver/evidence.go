@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/root"
 	"halvard.example/rollcall/keyset"
@@ -201,7 +202,8 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver, so it keeps
 // its cache and its timers. But it cannot hold a set whose signers it is seen to lack. If it had no probes, or is seen
-// with what only a probe or a repair could have brought, the next is somewhere in its cycle.
+// with what only a probe or a repair could have brought, the next is somewhere in its cycle, unless
+// the look dates a probe.
 func (r *Resolver) adoptEvidence(now int64) {
 	probing, trusted := r.automatic && !r.store.Off, r.store.Trusted
 	refuted := r.passObservation(now)
@@ -217,7 +219,7 @@ func (r *Resolver) adoptEvidence(now int64) {
 	}
 	switch {
 	case !r.automatic || r.store.Off:
-	case r.seenProbing() && (!probing || probe.Due != keyset.Never): // It may have stalled since.
+	case r.probeSeen() != keyset.Always && (!probing || probe.Due != keyset.Never): // It may have stalled since.
 		r.resumeProbes(now, set)
 	case !probing || probe.Due == keyset.Never && r.store.Trusted&^trusted != 0:
 		r.resumeProbes(now, set)
@@ -232,17 +234,26 @@ func (r *Resolver) adoptEvidence(now int64) {
 func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
 	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
 	first := usual // A stand-in tells how late it may be.
-	if r.standIn == nil {
+	switch seen := r.probeSeen(); {
+	case r.standIn != nil:
+	case seen != keyset.Always && seen <= now && r.profile.ProbeJitterPPB == 0 && r.World.Calendar(seen)%input.Day != 0:
+		first -= (now - seen) % usual
+	default: // Jitter has moved the hour since, or the date has none.
 		first = 1 + r.key.For(purposeAge).Below(r.World.Calendar(now), usual)
 	}
 	r.scheduleProbe(now, interval{first, usual}, false)
 }
 
-// seenProbing reports whether its last observation shows a hold-down that began after its last start had its clock set.
-func (r *Resolver) seenProbing() bool {
-	return slices.ContainsFunc(r.behaviour.Observation(r.lastLook()).Learned, func(l population.Learned) bool {
-		return l.PendingSince > max(r.started, dawn)+r.behaviour.ClockSetAfter
-	})
+// probeSeen returns when the latest hold-down of its last observation began, if that was after its last start had its
+// clock set. Otherwise it returns keyset.Always.
+func (r *Resolver) probeSeen() int64 {
+	seen := keyset.Always
+	for _, l := range r.behaviour.Observation(r.lastLook()).Learned {
+		if l.PendingSince > max(r.started, dawn)+r.behaviour.ClockSetAfter {
+			seen = max(seen, l.PendingSince)
+		}
+	}
+	return seen
 }
 
 // yetToBeSeenProbing reports whether an observation shows a hold-down that begins after a moment, with no start

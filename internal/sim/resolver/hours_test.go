@@ -44,6 +44,25 @@ func TestALookKeepsTheHourOfTheProbes(t *testing.T) {
 	}
 }
 
+// It probes daily at 18:00, the hour of its birth. So it takes B at that hour of 10 February.
+func TestAPendingKeyGivesTheHourOfTheProbes(t *testing.T) {
+	const born = "born: 2027-01-07T18:00:00Z"
+	const look = "observed_at: 2027-01-20T03:00:00Z, learned: [A, {key: B, pending_since: 2027-01-11T18:00:00Z}]"
+	outcomes := map[int]bool{}
+	for hour := 30*24 + 5; hour < 32*24; hour += 6 {
+		truth := knotsAfterSwitch(t, sincePublication(hour), "", born)[verdict.Validates]
+		outcomes[truth] = true
+		for _, fields := range []string{look, look + ", " + born} {
+			if got := knotsAfterSwitch(t, sincePublication(hour), "", fields); got[verdict.Validates] != truth {
+				t.Errorf("with the switch at hour %d, {%s} has %v, but %d validate unseen", hour, fields, got, truth)
+			}
+		}
+	}
+	if !outcomes[0] || !outcomes[50] {
+		t.Errorf("the switch decides nothing: %v", outcomes)
+	}
+}
+
 // Its hold-down ends at 10:00 on 10 February. After an earlier switch, only a set that its Unbound still has from before
 // can save it. That probes at most 12 hours apart, and a month of jitter leaves the hour open.
 func TestACachesJitterSavesNoLateHoldDown(t *testing.T) {
