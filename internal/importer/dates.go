@@ -121,6 +121,15 @@ func (im *inventoryImport) copied() time.Time {
 	return cmp.Or(im.Observed, im.Now)
 }
 
+// lastMomentOf returns the latest that an --observed without an hour may mean, and any other date as it is.
+func (im *inventoryImport) lastMomentOf(date time.Time) time.Time {
+	const day = 24 * time.Hour
+	if im.Observed.IsZero() || !date.Equal(date.Truncate(day)) {
+		return date
+	}
+	return date.Add(day - time.Second)
+}
+
 // timeOf needs a plan unless the time is a date.
 func (im *inventoryImport) timeOf(at input.Time) time.Time {
 	if at.Absolute {

@@ -29,12 +29,14 @@ type stateReading struct {
 	maxTTL int64
 	// probesByCap is set if that also times its probes.
 	probesByCap bool
+	// hasDrawnClock is set if its times could not be corrected.
+	hasDrawnClock bool
 }
 
 // describeState is for a resolver whose own record of its keys is at hand. It says why that is no
 // proof that it tracks them, if it is not. It may add to the doubts that leave every verdict open.
 func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts *[]string) (string, []string) {
-	s := im.readState(row, r.State, doubts)
+	s := im.readState(row, r.State)
 	s.maxTTL = r.MaxTTL
 	if software, isBuiltIn := profile.Builtin(row.cells["software"]); isBuiltIn {
 		s.maxTTL, s.probesByCap = cmp.Or(r.MaxTTL, software.MaxTTL), software.ProbeUsesCappedTTL
@@ -87,6 +89,9 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		candidates, reason = append(slices.Clone(candidates), "{updates: automatic, "+fields+"}"), cmp.Or(reason, why)
 	}
 	looks, isSure := s.looksBeforeLateKeys(row)
+	if s.hasDrawnClock && len(s.pending)+len(looks) > 0 {
+		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
+	}
 	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(saved, im.Observed)), looks...))
 	if written := latest(saved, lastChange(&s.State)); reason != "" && !written.IsZero() && row.isReadOnly() {
 		orElse("observed_at: "+input.FormatDate(written), reason) // It may have learned more than it could write.
@@ -105,11 +110,12 @@ func (row *hostRow) isReadOnly() bool {
 	return strings.EqualFold(row.given["state"], "read-only") || row.given["read_only_from"] != ""
 }
 
-func (im *inventoryImport) readState(row *hostRow, state *host.State, doubts *[]string) *stateReading {
+func (im *inventoryImport) readState(row *hostRow, state *host.State) *stateReading {
 	s := &stateReading{inventoryImport: im, State: *state}
 	s.trusted, s.pending = map[string]host.HeldKey{}, map[string]host.HeldKey{}
 	s.Keys = slices.Clone(s.Keys)
 	inTrueTime, isKnown := im.clockOf(row.given)
+	s.hasDrawnClock = !isKnown
 	for _, timer := range []*time.Time{&s.LastProbe, &s.LastSuccess, &s.NextProbe} {
 		*timer = inTrueTime(*timer)
 	}
@@ -123,9 +129,6 @@ func (im *inventoryImport) readState(row *hostRow, state *host.State, doubts *[]
 		}
 	}
 	maps.DeleteFunc(s.pending, func(name string, _ host.HeldKey) bool { return s.trusts(name) })
-	if !isKnown && len(s.pending) > 0 {
-		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
-	}
 	return s
 }
 
@@ -206,6 +209,8 @@ func (s *stateReading) stuck(copied time.Time) string {
 	switch {
 	case !saved.IsZero() && saved.Before(recently):
 		return "its state has not been written for " + over + " (if the copy is that old, use --observed)"
+	case !saved.IsZero() && copied.Sub(saved) > patience/2 && s.lastMomentOf(copied).Sub(saved) > patience:
+		return "it had let one probe pass when the day of its copy began (give --observed the hour)"
 	case !s.LastSuccess.IsZero() && s.LastSuccess.Before(succeededSince):
 		return "none of its probes has succeeded for " + over
 	}
@@ -302,20 +307,36 @@ func (s *stateReading) holdBackUnconfirmed(row *hostRow) string {
 }
 
 // looksBeforeLateKeys returns what the resolver held just before it trusted each key that it needed sooner.
-// That is sure only if it still has the older keys.
+// That is sure only if it still has the older keys. A key that came just in time gets that look too, and one with the
+// key a second later, since another row may say that its clock is slow.
 func (s *stateReading) looksBeforeLateKeys(row *hostRow) (looks []string, isSure bool) {
 	isSure = true
 	for _, name := range slices.Sorted(maps.Keys(s.trusted)) {
 		older, since := s.vouchersOf(row, name), s.trusted[name].Since
-		neededSooner := func(step plan.Step) bool {
-			at := s.Plan.Time(step.At)
-			return at.Before(since) && signsWithout(s.stateAt(at), older)
+		if older == nil {
+			continue
 		}
-		if older != nil && (signsWithout(s.stateAt(since), older) || slices.ContainsFunc(s.Plan.Steps, neededSooner)) {
-			learned := learnedRecords(older, map[string]time.Time{name: since.Add(-holdDown)})
-			looks = append(looks, "{at: "+input.FormatDate(since.Add(-time.Second))+", learned: "+learned+"}")
-			isSure = isSure && s.trusts(older[0])
+		// A clock that is further behind rejects new signatures anyway. Unbound allows a day more.
+		slowest := time.Duration(s.Plan.Zone.InceptionOffset+input.Day) * time.Second
+		before := lookAt(since.Add(-time.Second), older, map[string]time.Time{name: since.Add(-holdDown)})
+		switch {
+		case s.signedWithoutBy(since, older):
+			looks, isSure = append(looks, before), isSure && s.trusts(older[0])
+		case s.signedWithoutBy(since.Add(slowest), older):
+			looks = append(looks, before, lookAt(since, sortedSet(append(older, name)), nil))
 		}
 	}
 	return looks, isSure
+}
+
+func lookAt(date time.Time, trusted []string, pending map[string]time.Time) string {
+	return "{at: " + input.FormatDate(date) + ", learned: " + learnedRecords(trusted, pending) + "}"
+}
+
+// signedWithoutBy reports whether none of some keys signs on a date, or did after an earlier step.
+func (s *stateReading) signedWithoutBy(date time.Time, keys []string) bool {
+	return signsWithout(s.stateAt(date), keys) || slices.ContainsFunc(s.Plan.Steps, func(step plan.Step) bool {
+		at := s.Plan.Time(step.At)
+		return at.Before(date) && signsWithout(s.stateAt(at), keys)
+	})
 }

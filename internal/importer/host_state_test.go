@@ -145,31 +145,37 @@ func TestAHoldDownIsDatedInTrueTime(t *testing.T) {
 
 func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 	late := unboundCopy(80, 80, 2, 0, 75)
-	for _, row := range []importer.Cells{
-		stateRow(t, late, 80, "born=74d"),
-		stateRow(t, strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), 80, ""),
-		stateRow(t, strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), 80, ""),
+	for _, c := range []struct{ files, set, look string }{
+		{late, "born=74d", ""},
+		{strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), "", ""},
+		{strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), "", newKeyAloneOn(onDay(75))},
 	} {
-		if strings.Contains(row["seen_before"], "pending") || row["updates"] != "automatic" {
+		if row := stateRow(t, c.files, 80, c.set); row["seen_before"] != c.look || row["updates"] != "automatic" {
 			t.Errorf("got %v", row)
 		}
 	}
+}
+
+func newKeyAloneOn(date time.Time) string {
+	return "[{at: " + input.FormatDate(date) + `, anchors: ["new"], learned: [{"key":"new"}]}]`
 }
 
 func TestARevocationDoesNotMakeTheKeyOfANewStateLate(t *testing.T) {
 	p := rolloverPlan(t)
 	p.Steps = append(p.Steps, plan.Step{ID: "revoke", At: 80 * input.Day, Revoke: []string{"old"}})
 	bind := regexp.MustCompile(` KEYDATA .*\$OLD\n`).ReplaceAllString(bindCopy(91, 70), "")
+	gone := newKeyAloneOn(p.Time(80 * input.Day))
 	for name, c := range map[string]struct {
 		files  string
 		isLate bool
+		look   string
 	}{
-		"an Unbound":               {strings.Replace(unboundCopy(90, 90, 2, 0, 70), ". IN DNSKEY $OLD", ";", 1), false},
-		"a BIND that lists it":     {strings.Replace(bind, "$OLD;", "$OLD; . initial-key $NEW;", 1), false},
-		"one that had to learn it": {bind, true},
+		"an Unbound":               {strings.Replace(unboundCopy(90, 90, 2, 0, 70), ". IN DNSKEY $OLD", ";", 1), false, gone},
+		"a BIND that lists it":     {strings.Replace(bind, "$OLD;", "$OLD; . initial-key $NEW;", 1), false, gone},
+		"one that had to learn it": {bind, true, ""},
 	} {
 		row := importArchive(t, c.files, func(o *importer.InventoryOptions) { o.Plan, o.Observed = p, onDay(90) })["a"]
-		if strings.Contains(row["learned"], "new@") != c.isLate || strings.Contains(row["seen_before"], "pending") {
+		if strings.Contains(row["learned"], "new@") != c.isLate || row["seen_before"] != c.look {
 			t.Errorf("%s: got %v", name, row)
 		}
 	}
@@ -224,6 +230,62 @@ func TestAClockFromAnotherRowCorrectsAHoldDown(t *testing.T) {
 	}
 }
 
+// Its clock is 400 days behind only for some minutes after a start.
+func TestAClockThatIsSetAfterADrawnTimeDelaysNoHoldDown(t *testing.T) {
+	p := rolloverPlan(t)
+	for _, after := range []string{"2m", "{uniform: [1m, 5m]}", "{lognormal: {median: 2m, sigma: 0.5}}"} {
+		clock := csvOf(importer.Cells{"clock_offset": "-400d", "clock_set_after": after})
+		if lastPhase(t, p, updated(t, p, clock, csvOf(stateRow(t, bindCopy(39.5, 42), 39, "")))).Validates == 0 {
+			t.Errorf("with %s it does not validate", after)
+		}
+	}
+}
+
+// Its state calls the key trusted since shortly before the switch.
+func TestASlowClockCorrectsAHoldDownThatHasEnded(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Zone.InceptionOffset = 4 * input.Day
+	for _, since := range []float64{55, 57.5, 58.5, 59.7} {
+		for _, files := range []string{unboundCopy(68, 68, 2, 0, since), bindCopy(68.5, since)} {
+			validates := func(first, set string) bool {
+				row := importArchive(t, files, func(o *importer.InventoryOptions) {
+					o.Plan, o.Observed = p, onDay(68)
+					if set != "" {
+						o.Fields = map[string]string{"clock_offset": set}
+					}
+				})["a"]
+				return lastPhase(t, p, updated(t, p, first, csvOf(row))).Validates > 0
+			}
+			sound, slow := validates("id\na", ""), validates("id,clock_offset\na,-3d", "")
+			if drawn := validates("id\na", "{uniform: [-73h, -72h]}"); !sound || slow != (since < 57) || drawn && !slow {
+				t.Errorf("since day %.2f it validates: %t, with a slow clock: %t, and a drawn one: %t\n%s",
+					since, sound, slow, drawn, files)
+			}
+		}
+	}
+}
+
+// A stock Unbound probes every 12 hours, and each is copied at some time of day 20.
+func TestADateWithoutAnHourHidesNoSilence(t *testing.T) {
+	const midnight = 20 - 1.0/24
+	isOpaque := func(silent float64) bool {
+		row := importArchive(t, unboundCopy(midnight-silent, midnight-silent, 2, 0, 10),
+			func(o *importer.InventoryOptions) { o.Observed = onDay(20).Add(-time.Hour) })["a"]
+		return row["updates"] == "opaque"
+	}
+	if !isOpaque(0.98) || !isOpaque(0.52) || isOpaque(-0.1) {
+		t.Error("only one that has let a probe pass by midnight is to be opaque")
+	}
+	t.Run("silent since the evening before", func(t *testing.T) {
+		var wrong error
+		believed := errors.New("it is believed")
+		if !isOpaque(0.4) {
+			wrong = believed
+		}
+		known.Issue(t, wrong, believed)
+	})
+}
+
 // The switch is on day 60 and the revocation on day 80. The state has had only the new key since some day.
 func TestAStateFromAfterTheSwitchClearsNoEarlierTime(t *testing.T) {
 	p := rolloverPlan(t)
@@ -255,9 +317,20 @@ func TestAStateFromAfterTheSwitchClearsNoEarlierTime(t *testing.T) {
 		if got := verdicts(copyOn(unboundCopy(50, 50, 2, 0, 40), 50, nil), copyOn(lone, 120, nil)); got != "vv" {
 			t.Errorf("since day %.1f, and seen with the key before the switch: got %s", since, got)
 		}
-		if row := copyOn(lone, 120, map[string]string{"born": input.FormatDate(onDay(since))}); strings.Contains(row, "{at") {
-			t.Errorf("born on day %.1f: got %s", since, row)
+		if got := verdicts("id,anchors\na,old", copyOn(lone, 120, nil)); got != strings.Repeat(want[since < 60], 2) {
+			t.Errorf("since day %.1f, after a row with the old key: got %s", since, got)
 		}
+		born := copyOn(lone, 120, map[string]string{"born": input.FormatDate(onDay(since))})
+		if got := verdicts("id\na", born); since > 60 && got != want[since < 80]+"v" {
+			t.Errorf("born on day %.1f: got %s", since, got)
+		}
+	}
+	knot := "-- a/kresd.conf --\ntrust_anchors.add_file('root.keys')\n-- a/root.keys --\n. 86400 DNSKEY $NEW ; Valid: \n"
+	if got := verdicts("id\na", copyOn(knot, 120, nil)); got != "??" {
+		t.Errorf("a state without dates: got %s", got)
+	}
+	if got := verdicts(copyOn(knot+". 86400 DNSKEY $OLD ; Valid: \n", 50, nil), copyOn(knot, 120, nil)); got != "vv" {
+		t.Errorf("a state without dates, which was seen with the key before the switch: got %s", got)
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** By then the old key had left its state. A lone key that dates from after the switch passed for the state of a new host, and the simulation let that host learn the key in time.
 
-**Fix.** The file does not tell a new host from a repaired one, so the time before is open. The importer adds a look that has only the new key, even in its image (`importer/host_new_state.go`). A first look like that confirms nothing before it. After an earlier copy with the key it changes no verdict, and `born` leaves it out.
+**Fix.** The file does not tell a new host from a repaired one, so the time before is open. The importer adds a look that has only the new key, even in its image (`importer/host_new_state.go`). A first look like that confirms nothing before it. After an earlier copy with the key it changes no verdict, and with `born` it is dated at the birth.
 
 | Rejected | Why |
 |---|---|
@@ -14,8 +14,10 @@
 | An entry in `known_before` | The same, and it replaces the forecasts of earlier looks. |
 | Dating the look at the state's making, before the revocation | It then claims that the old key was missing, which made reinstalled hosts `unknown`. |
 
-**Test.** The seeded `TestAStateFromAfterTheSwitchClearsNoEarlierTime`. Two tests that demanded no `seen_before` at all of such a state now demand no pending key in it.
+**Test.** The seeded `TestAStateFromAfterTheSwitchClearsNoEarlierTime`. Two tests that demanded no `seen_before` of such a state now demand just this look.
 
 **Cost.** A host that is set up after the switch, and has no older key when it is first copied, is `unknown` until then unless it has `born`.
+
+**Later fixes,** of a tester's finds, which the same test covers. After a row or copy with only the old key, RFC 5011 explained the added look. But RFC 5011 changes no image, so the deriving now adds a way in which the host stayed as it was (`isMadeAnew`). That also doubts a sound host whose real image has only the new key, if no copy showed that key before. With `born` the look was left out, so the guessed image left a new host `unknown` until its copy. A state without dates, such as Knot's, got no look. It now gets one just before the copy, so a Knot that is first copied after the revocation is `unknown` until then.
 
 **Still open.** A state that is made anew before the revocation has both keys, like that of any new host. A true look at it shows the old key, so this rule cannot doubt it, and the rejected ones would cost a healthy record a reason for each reinstalled host. It needs a look that can say since when a key is trusted. `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** Under that TTL, a stock Unbound is opaque after one day of failed probes, not two.
 
 **A later fix.** `patience` also used the plan's TTL, so an Unbound that was silent, and not failing, was believed for 48 hours where its timers allow 24. It now goes by the cap, for a program whose probes do. `TestTheDateOfTheCopyDecidesWhoIsStuck` had held an Unbound that was silent for at least 34 hours to be healthy. That has let two probes pass, so the case now demands `opaque`, and one of 10 hours stands beside it. The tests are `TestAnUnboundThatIsSilentFor46HoursMayBeStuck` and the seeded `TestAnUnboundMayBeStuckAfterTwoOfItsOwnIntervals`. An `--observed` that is a day too late can now make a sound Unbound opaque.
+
+**A date without an hour.** A tester showed that it was taken at its first second, so 46 silent hours passed. Its last second was tried: that made the guide's own sound Unbound opaque, as it would any that is copied before its first probe of the day. Now a host may be stuck if it had surely let one probe pass at midnight, and may have let two by the day's end. No sound host meets that. **Still open:** an Unbound that stopped in the 12 hours before midnight has the files of a sound one that is copied early, so up to 36 silent hours pass. That case of `TestADateWithoutAnHourHidesNoSilence` is expected to fail.

@@ -39,6 +39,11 @@ func (d *derivation) correctHoldDowns() (corrected bool) {
 				seen = min(seen, days.first)
 			}
 			look.With, corrected = d.asLearned(s.accepted, s.pending, min(s.timer+behind, seen)), true
+			for j := range d.facts { // A look one second later only says when that clock ended the hold-down.
+				if end := &d.facts[j]; end.Field == fieldKeys && end.Source == Files && end.Dates == on(seen+1) {
+					end.With = look.With
+				}
+			}
 		}
 	}
 	return corrected
@@ -98,7 +103,8 @@ func bounds(stored string) (least, most int64) {
 		case value.OpLognormal:
 			value.Split(parts[:0], value.OpRecord, outcome[1:])
 			low, _ = bounds(parts[value.LognormalPlus])
-			high = draw.Billion
+			median, _ := bounds(parts[value.LognormalMedian])
+			low, high = low+min(median, 1), draw.Billion // It never adds nothing.
 		default:
 			low, high = -draw.Billion, draw.Billion
 		}
