@@ -154,6 +154,7 @@ Read these ten first:
 | [whole-runs](whole-runs.md) | How a sweep fills a cluster |
 | [scheduler-on-machines](scheduler-on-machines.md) | What the scheduler gains on 32 machines |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes on 32 and 491 machines, and what stands in the way |
+| [waiting-for-a-go](waiting-for-a-go.md) | What a `go` waits for, and what goes on beside that |
 | [freezes-on-a-budget](freezes-on-a-budget.md) | How freezes are tested within a memory budget |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
