@@ -23,7 +23,7 @@ func (c *Coordinator) mayPresume(order link.Order) bool {
 
 // presume is an engine.Rehearsal's.
 func (c *Coordinator) presume(
-	ctx context.Context, order link.Order, task *engine.Task,
+	ctx context.Context, order link.Order, task *engine.Task, meter *link.Meter,
 	round func(context.Context, link.Order, func(float64)) (*engine.Result, error),
 ) (presumed engine.Presumed, err error) {
 	order, err = order.For(task)
@@ -32,6 +32,6 @@ func (c *Coordinator) presume(
 	}
 	order.Presumed = true
 	presumed.Final = func() { c.tell(link.Message{Final: order.Key}, true, true) }
-	presumed.Result, err = round(ctx, order, func(float64) {})
+	presumed.Result, err = round(ctx, order, meter.Presumed)
 	return presumed, err
 }

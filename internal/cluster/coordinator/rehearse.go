@@ -203,7 +203,7 @@ func (c *Coordinator) drive(
 	}
 	if c.mayPresume(order) {
 		rehearsal.Presume = func(ctx context.Context, task *engine.Task) (engine.Presumed, error) {
-			return c.presume(ctx, order, task, round)
+			return c.presume(ctx, order, task, meter, round)
 		}
 	}
 	rehearsal.Helpers = func() []census.Helper { return c.helpers(order) }

@@ -22,6 +22,8 @@ type Meter struct {
 	stage          engine.Stage
 	from, fraction float64
 	told           time.Time
+	// presumed is the share of the verdicts that has been computed beside the play.
+	presumed float64
 }
 
 // Advance takes the share of a stage that the leader has done.
@@ -48,6 +50,18 @@ func (m *Meter) Round(share float64) {
 	m.Tell(m.fraction)
 }
 
+// Presumed is Round for records that may begin before the play has ended.
+func (m *Meter) Presumed(share float64) {
+	m.mu.Lock()
+	m.presumed = share
+	m.mu.Unlock()
+	m.Round(share)
+}
+
 func (m *Meter) raise(share float64) {
-	m.fraction = max(m.fraction, m.from+(1-m.from)*partOf[m.stage]*share)
+	done := partOf[m.stage] * share
+	if m.stage == engine.Playing {
+		done += (1 - partOf[engine.Playing]) * partOf[engine.Judging] * m.presumed
+	}
+	m.fraction = max(m.fraction, m.from+(1-m.from)*done)
 }

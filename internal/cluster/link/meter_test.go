@@ -30,3 +30,21 @@ func TestProgressMovesInEveryStageAndNeverFalls(t *testing.T) {
 		}
 	})
 }
+
+func TestPresumedVerdictsMoveTheProgressBeforeAndAfterThePlayEnds(t *testing.T) {
+	var told []float64
+	m := Meter{Tell: func(fraction float64) { told = append(told, fraction) }}
+	for step, stage := range []engine.Stage{engine.Playing, engine.Playing, engine.Judging, engine.Judging} {
+		m.Presumed(float64(step) / 4)
+		m.Advance(stage, 0)
+		before := m.fraction
+		m.Presumed(float64(step+1) / 4)
+		m.Advance(stage, 0)
+		if m.fraction <= before {
+			t.Errorf("it stands still at %v while %s", before, stage)
+		}
+	}
+	if !slices.IsSorted(told) || slices.Max(told) >= 1 {
+		t.Errorf("it goes %v", told)
+	}
+}
