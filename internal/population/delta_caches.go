@@ -102,7 +102,7 @@ func (c *clientTest) reaches(field int, stored string) bool {
 
 // suspectsIn returns in order the ids of a part whose records may pass. It reads no record.
 func (c *clientTest) suspectsIn(p *part) []string {
-	ids := p.walk.Having(nil, func(f *facts.Fact) bool { return c.reaches(f.Forwarding()) })
+	ids := p.walk.Having(func(f *facts.Fact) bool { return c.reaches(f.Forwarding()) })
 	for _, field := range [...]int{value.Upstream, value.Candidates} {
 		column := &p.columns[field]
 		reaches := make([]bool, 1+len(column.Values))

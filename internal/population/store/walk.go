@@ -128,9 +128,9 @@ func (w Walk) Fewest() (ids int) {
 	return ids
 }
 
-// Having appends the id of each entry that is left, in any layer, which has a fact that passes a test.
+// Having returns the id of each entry that is left, in any layer, which has a fact that passes a test.
 // The facts have no dates.
-func (w Walk) Having(ids []string, passes func(*facts.Fact) bool) []string {
+func (w Walk) Having(passes func(*facts.Fact) bool) (ids []string) {
 	for i := range w {
 		at := &w[i]
 		for k := at.next; k < at.end; k++ {

@@ -43,8 +43,8 @@ func NewClient(id *pki.Identity, serverRoles ...pki.Role) *Client {
 // A Locator turns the host that a call names into the address to dial.
 type Locator func(host string) (address string, err error)
 
-// Via makes a new client ask locate before each connection, and returns it.
-func (c *Client) Via(locate Locator) *Client {
+// Via makes a new client ask locate before each connection.
+func (c *Client) Via(locate Locator) {
 	dial := c.transport.DialTLSContext
 	c.transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		host, _, err := net.SplitHostPort(address)
@@ -56,7 +56,6 @@ func (c *Client) Via(locate Locator) *Client {
 		}
 		return dial(ctx, network, address)
 	}
-	return c
 }
 
 // After makes a new client wait for ready before each call, and fail the call with its error. It returns the client.
