@@ -23,23 +23,21 @@ import (
 
 // answer makes a handler of a function whose result is sent as JSON.
 func answer[T any](ask func(*http.Request) (T, error)) wire.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		result, err := ask(r)
-		if err != nil {
-			return err
-		}
-		return wire.WriteJSON(w, result)
-	}
+	return answerBy(ask, func(w http.ResponseWriter, result T) error { return wire.WriteJSON(w, result) })
 }
 
 // answerBytes makes a handler of a function whose result is sent as it is.
 func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
+	return answerBy(ask, wire.WriteBytes)
+}
+
+func answerBy[T any](ask func(*http.Request) (T, error), send func(http.ResponseWriter, T) error) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		result, err := ask(r)
 		if err != nil {
 			return err
 		}
-		return wire.WriteBytes(w, result)
+		return send(w, result)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // TimeServer gives a device the trial's time by SNTP (RFC 4330). It answers no other host, whose clock it would ruin.
@@ -47,7 +48,7 @@ func (s *TimeServer) SetClock(ctx context.Context, to time.Time) error {
 	s.mu.Unlock()
 	select {
 	case <-told:
-		sleep(ctx, s.pause)
+		parallel.Sleep(ctx, s.pause)
 	case <-time.After(s.wait):
 		return inconclusivef("It did not ask %s for the time within %s, so it ignores the clock.",
 			s.socket.LocalAddr(), s.wait)

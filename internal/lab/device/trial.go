@@ -6,6 +6,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
 )
@@ -80,7 +81,7 @@ func (t *trial) settle(ctx context.Context) {
 	const mostPauses = 10
 	for range mostPauses {
 		before := t.root.traffic().queries
-		sleep(ctx, t.Pause)
+		parallel.Sleep(ctx, t.Pause)
 		if t.root.traffic().queries == before {
 			return
 		}
@@ -89,18 +90,11 @@ func (t *trial) settle(ctx context.Context) {
 
 // await probes until the device is ready or Wait has passed, and returns its last status.
 func (t *trial) await(ctx context.Context, ready func(rig.Status) bool) (status rig.Status, ok bool) {
-	for deadline := time.Now().Add(t.Wait); ; sleep(ctx, 50*time.Millisecond) {
+	for deadline := time.Now().Add(t.Wait); ; parallel.Sleep(ctx, 50*time.Millisecond) {
 		status = t.probe(ctx)
 		ok = ready(status)
 		if ok || ctx.Err() != nil || time.Now().After(deadline) {
 			return status, ok
 		}
-	}
-}
-
-func sleep(ctx context.Context, length time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(length):
 	}
 }

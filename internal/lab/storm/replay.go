@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 const (
@@ -78,12 +80,7 @@ func (r *replay) startOf(second int) time.Time {
 	return r.began.Add(time.Duration(second) * time.Second)
 }
 
-func (r *replay) sleepUntil(moment time.Time) {
-	select {
-	case <-r.alive.Done():
-	case <-time.After(time.Until(moment)):
-	}
-}
+func (r *replay) sleepUntil(moment time.Time) { parallel.Sleep(r.alive, time.Until(moment)) }
 
 // pace calls send for one sender's part of a second's attempts, each at its time, and returns how many it missed.
 func (r *replay) pace(second, sender int, attempts int64, send func(n int64)) (missed int64) {
