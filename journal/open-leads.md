@@ -76,6 +76,16 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A `watch` that keeps running has no guard of memory: it took 543 MiB on a budget of 64. One unreadable subfolder may drop all its captures.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 
+**The size of the source**
+
+It has about 180,500 lines, and should have under 175,000. A search for unreachable functions, unused fields and parameters, repeated statements and copies of library functions found fewer than 50. So the rest must come from giving something up:
+
+- `bench` has 2,800 lines, of which `where`, `traffic` and `plain` have 600. The journal's figures could not be measured again without them.
+- Packages that only tests and benchmarks import have 3,700, with `sim/reference`. All are in use.
+- The rules of earlier formats open stored data: `journal/legacy.go` has 320 lines, `facts/format2.go` 80, and about 90 places in `journal` ask for a format.
+- Spares, `lead/pioneer.go` and `worker/way.go` only buy speed, for 170 lines and their callers.
+- About 185 loops only map one list to another. One function for them might save 400 lines, but JSON tells an empty list from none.
+
 **The tests**
 
 - Hardly any random input has its first date after the origin, so the plain scheduler seldom checks that a resolver begins again there.
