@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
 )
 
 // formatVersion is the version of the stored form of a plan.
@@ -34,11 +35,7 @@ func (p *Plan) Hash() string {
 func (p *Plan) canonical() []byte { return p.file().encode() }
 
 func (f planFile) encode() []byte {
-	data, err := json.Marshal(f)
-	if err != nil {
-		panic(err) // a planFile holds only strings and integers
-	}
-	return data
+	return must.Have(json.Marshal(f)) // a planFile holds only strings and integers
 }
 
 // planFile and its parts are a plan as it is written.

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
@@ -25,10 +26,7 @@ var (
 var styleSheet = sync.OnceValue(func() template.CSS {
 	var sheet []byte
 	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "studies", "forms", "media"} {
-		part, err := files.ReadFile("web/style/" + name + ".css")
-		if err != nil {
-			panic(err)
-		}
+		part := must.Have(files.ReadFile("web/style/" + name + ".css"))
 		sheet = append(sheet, part...)
 	}
 	return template.CSS(sheet) //nolint:gosec // It is the program's own text.

@@ -5,6 +5,7 @@ import (
 	"net/url"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -13,10 +14,7 @@ var errStale = fault.Refusedf("nothing was started, since the run has changed si
 
 // digest names what a form shows. The form sends it back in its field "of".
 func digest(shown ...any) string {
-	data, err := json.Marshal(shown)
-	if err != nil {
-		panic(err) // All that a form shows has been stored as JSON.
-	}
+	data := must.Have(json.Marshal(shown)) // All that a form shows has been stored as JSON.
 	return journal.Hash(data)[:16]
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -182,10 +183,4 @@ func (l *Ledger) summarise(names []string) error {
 }
 
 // mustEncode is for the ledger's own types, whose every value came out of JSON.
-func mustEncode(value any) []byte {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
+func mustEncode(value any) []byte { return must.Have(json.Marshal(value)) }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/inventory"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
@@ -96,11 +97,7 @@ type Chunk struct {
 
 // Encode returns the manifest's canonical JSON.
 func (m *Manifest) Encode() []byte {
-	data, err := json.Marshal(m)
-	if err != nil {
-		panic(err) // every field has a JSON form
-	}
-	return data
+	return must.Have(json.Marshal(m)) // every field has a JSON form
 }
 
 // DecodeManifest reads what Encode wrote.

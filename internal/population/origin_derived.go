@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
@@ -23,12 +24,9 @@ func isDerived(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }
 
 // derivation is the hash of all that a row depends on, apart from its own record.
 func (r *Roster) derivation() store.Hash {
-	terms, err := json.Marshal([]any{
+	terms := must.Have(json.Marshal([]any{ // every field has a JSON form
 		Model, r.world.Outline(), r.world.Promises, r.world.BlurredUntil, r.manifest.Profiles,
-	})
-	if err != nil {
-		panic(err) // every field has a JSON form
-	}
+	}))
 	return sha256.Sum256(terms)
 }
 

@@ -1,4 +1,4 @@
-// Package must shortens the steps of a test's set-up that are not what it tests.
+// Package must shortens the calls that only a bug could fail, and the steps of a test's set-up.
 package must
 
 // Have returns the result of a call, and panics if the call failed.
