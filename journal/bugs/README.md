@@ -487,6 +487,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
+| [presumed-verdicts-showed-no-progress](presumed-verdicts-showed-no-progress.md) | Verdicts that began beside the play showed no progress |
 | [private-root-had-public-defaults](private-root-had-public-defaults.md) | Defaults that suit only the public root were taken for sound |
 | [private-root-was-opaque](private-root-was-opaque.md) | No host of a private root could be imported |
 | [probe-between-switch-and-hold-down](probe-between-switch-and-hold-down.md) | Unbound validated although a probe could come between the switch and the end of its hold-down |
