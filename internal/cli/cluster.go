@@ -103,7 +103,7 @@ func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, c
 	}
 	client := node.Connect(viewer, nil)
 	defer client.Close()
-	if err := home.CheckIssuers(client.Issuers(ctx)); err != nil {
+	if err := home.CheckIssuers(client.Holders(ctx)); err != nil {
 		return err
 	}
 	return ask(client, ctx)

@@ -73,7 +73,10 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		return nil
 	})
 	switch {
-	case fault.KindOf(err) == fault.Refused && revoke.Role == string(pki.Operator):
+	case fault.KindOf(err) == fault.Refused && revoke.Needed == 1 && revoke.Role != string(pki.Replica):
+		if revoke.Role != string(pki.Operator) {
+			err = fault.Refusedf("another copy of this folder may have made %s the last operator", name)
+		}
 		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator",
 			display.Argument(dir))
 	case fault.KindOf(err) == fault.Refused && fault.From(err).Fix == "":
@@ -95,7 +98,7 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 // revokedKeys returns the journal's. It refuses a folder that has missed a rotation.
 func (m members) revokedKeys(ctx context.Context) ([]string, error) {
 	if m.home.Remote() {
-		if err := m.home.CheckIssuers(m.Issuers(ctx)); err != nil {
+		if err := m.home.CheckIssuers(m.Holders(ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +113,15 @@ func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, 
 		return journal.ShutOut{}, err
 	}
 	revoke, err := m.home.Revocation(name, revoked...)
-	if err != nil || revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
+	if err != nil || revoke.Role != string(pki.Replica) {
+		return revoke, err
+	}
+	if embedded.Hosting(ctx) && slices.Contains(revoked, revoke.Keys[0]) {
+		revoke.Needed = 0 // No replica runs on a saved key, and the folder has no valid one for this to lose.
+		return revoke, nil
+	}
+	revoke, err = m.home.ReplicasRevocation(name, revoked, m.Holders(ctx))
+	if err != nil || len(revoke.Others) == 0 { // The ledger refuses that.
 		return revoke, err
 	}
 	err = askAgainIfRefused(ctx, func() error {
@@ -120,7 +131,7 @@ func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, 
 	if err != nil {
 		return revoke, err
 	}
-	return m.home.Revocation(name, revoked...)
+	return m.home.ReplicasRevocation(name, revoked, m.Holders(ctx))
 }
 
 // askAgainIfRefused gives a leader that has just been elected two seconds to hear how the others are.

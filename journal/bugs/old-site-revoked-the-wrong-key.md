@@ -32,6 +32,15 @@ A generation is revoked as one more key, `alice#0@CLUSTER`. So the lists, the ju
 
 **Tests.** `TestARevocationReachesTheKeysThatAnyCopyOfTheFolderIssued` draws backups, new keys, moves and unheard revocations. On real processes there are `TestAFolderThatMissedANewKeyRevokesThatToo`, `TestARemovalShutsOutANodeThatAnotherCopyAdded` and `TestAFolderThatMissedARevocationRotatesNothing`, which now demands that the unknown key is refused. `TestARecoveryShutsOutAKeyThatAnotherCopyIssued` covers `recover`.
 
+**What that broke.** A tester of the fix found two new faults. A repeat now always lists a fresh generation, so the ledger always counts who would be left.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A folder that had missed new keys of two of three replicas could neither revoke, issue nor rotate. | It counted only on keys that it knew. | It also counts on a voter that shows a valid key in a handshake, by its generation. Trusting the leader's check alone would let two revocations at once each rely on the other's replica. Where a command runs the replicas itself, a repeat needs nobody. |
+| It revoked the last operator, whom it knew as a viewer. | The role came from the revoked certificate. | A name whose known key is revoked may be an operator's, so one must be left. The refusal says how to issue one. |
+
+The tests are `TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat`, `TestAFolderThatMissedNewKeysOfMostReplicasRevokesThem` and `TestAFolderThatMissedANewRoleSparesTheLastOperator`. Revoking a replica costs two more rounds of handshakes. A folder that has missed a name's first `issue` with another role, and no revocation, can still revoke the last operator.
+
 **Cost.** Each revocation, and each repeat, adds one entry to the list. `issue` and `move` need no cluster, so a folder that has missed a member's revocation gives it a key that is refused, until the member is revoked again. So does 42831560, for a member that this release has revoked.
 
 **Limits.** A node of 42831560 refuses only the keys that the folder knew, and an approval with another key ends only if the revocation is saved after the upgrade. If a restore or a recovery has lost a revocation, and the folder has missed it too, then nothing tells of the generation after it. Only a rotation shuts that out.

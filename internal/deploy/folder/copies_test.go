@@ -127,3 +127,25 @@ func TestAKeyOfARevokedGenerationIsNeitherCountedOnNorRenewed(t *testing.T) {
 		t.Errorf("a rotation gets %v", err)
 	}
 }
+
+func TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat(t *testing.T) {
+	c := newCopies(t)
+	c.homes[0] = must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1", "127.0.0.1:4", "127.0.0.1:5"},
+		[]string{"127.0.0.1:2"}))
+	c.backUp(c.homes[0])
+	first := must.Have(config.Load(c.homes[0].MemberFile("replica-1"))).Identity.Holder()
+	old := must.Have(config.Load(c.homes[0].MemberFile("replica-3"))).Identity.Holder()
+	c.revoke(c.homes[0], "replica-3", true)
+	renewed := must.Have(c.issue(c.homes[0], "replica-3"))
+	for _, home := range c.homes {
+		others := must.Have(home.ReplicasRevocation("replica-2", c.saved, []pki.Holder{first, renewed, renewed})).Others
+		rival := must.Have(c.homes[0].Revocation("replica-3", c.saved...))
+		if len(others) != 2 || !slices.Contains(rival.Keys, others[1]) {
+			t.Errorf("it counts on %q, and a revocation of replica-3 lists %q", others, rival.Keys)
+		}
+	}
+	others := must.Have(c.homes[1].ReplicasRevocation("replica-2", c.saved, []pki.Holder{first, {}, old})).Others
+	if !slices.Equal(others, []string{first.Key}) {
+		t.Errorf("while replica-3 has its revoked key, it counts on %q", others)
+	}
+}

@@ -35,17 +35,38 @@ func (f *Folder) Revocation(name string, saved ...string) (journal.ShutOut, erro
 		return revoke, err
 	}
 	layout, err := f.Layout()
-	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Voters())/2 + 1}[peer.Role]
-	if peer.Role == pki.Replica {
+	role := peer.Role
+	if role != pki.Replica && role != pki.Coordinator && peer.isRevoked(revoked) {
+		role = pki.Operator // Another copy may have given the name that role since.
+	}
+	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Voters())/2 + 1}[role]
+	if role == pki.Replica {
 		names = config.Names(layout.Voters())
 	}
 	for _, other := range names {
 		theirs, err := f.certificate(other)
-		if err == nil && other != name && theirs.Role == peer.Role && !theirs.isRevoked(revoked) {
+		if err == nil && other != name && theirs.Role == role && !theirs.isRevoked(revoked) {
 			revoke.Others = append(revoke.Others, theirs.key)
 		}
 	}
 	return revoke, err
+}
+
+// ReplicasRevocation is Revocation, but also counts on each voter that shows a valid key which another copy has issued.
+func (f *Folder) ReplicasRevocation(name string, saved []string, shown []pki.Holder) (journal.ShutOut, error) {
+	revoke, err := f.Revocation(name, saved...)
+	revoked, listErr := f.revokedKeys()
+	layout, layoutErr := f.Layout()
+	revoked = append(revoked, saved...)
+	for _, other := range config.Names(layout.Voters()) {
+		present := f.generation(other, revoked).ID()
+		holds := func(h pki.Holder) bool { return h.Generation == present && !h.FallsWith(revoked) }
+		known, _ := f.certificate(other)
+		if other != name && known.isRevoked(revoked) && slices.ContainsFunc(shown, holds) {
+			revoke.Others = append(revoke.Others, present) // Any revocation of it lists that.
+		}
+	}
+	return revoke, cmp.Or(err, listErr, layoutErr)
 }
 
 // Removal is Revocation for a node that has been removed, of which the folder need know nothing.

@@ -106,9 +106,9 @@ func (f *Folder) CheckCurrent(revoked, removed []string) error {
 
 // CheckIssuers refuses if most replicas have their certificates from an authority of which the folder has not heard.
 // Fewer are not enough, or a stolen key could hold up its own replacement.
-func (f *Folder) CheckIssuers(issuers []string) error {
-	known := func(key string) bool { return key == "" || f.authority.Knows(key) }
-	if later := slices.DeleteFunc(slices.Clone(issuers), known); 2*len(later) <= len(issuers) {
+func (f *Folder) CheckIssuers(voters []pki.Holder) error {
+	known := func(h pki.Holder) bool { return h.Issuer == "" || f.authority.Knows(h.Issuer) }
+	if later := slices.DeleteFunc(slices.Clone(voters), known); 2*len(later) <= len(voters) {
 		return nil
 	}
 	return fault.Refusedf("this folder has missed a rotation, so no member would accept its keys").

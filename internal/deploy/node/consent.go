@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 // CheckOtherCoordinator refuses to do without the named node, if it is a coordinator and no other one answers.
@@ -51,19 +52,18 @@ func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
 	return mostList(voters, selfReport.revoked), mostList(voters, selfReport.removed)
 }
 
-// Issuers returns the authority of each voter's certificate, or nothing for one that does not answer.
-func (c *Client) Issuers(ctx context.Context) []string {
+// Holders returns what each voter's certificate rests on, or nothing for one that does not answer.
+func (c *Client) Holders(ctx context.Context) []pki.Holder {
 	ctx, cancel := whileAnswering(ctx, c.directory.Layout())
 	defer cancel()
 	voters := c.directory.Voters()
-	issuers := make([]string, len(voters))
+	holders := make([]pki.Holder, len(voters))
 	var greeting sync.WaitGroup
 	for i, address := range voters {
 		greeting.Go(func() {
-			holder, _ := c.surveys.Greet(ctx, address) // A rotation may be made while the replicas are down.
-			issuers[i] = holder.Issuer
+			holders[i], _ = c.surveys.Greet(ctx, address) // A rotation may be made while the replicas are down.
 		})
 	}
 	greeting.Wait()
-	return issuers
+	return holders
 }

@@ -139,6 +139,41 @@ func TestAFolderThatMissedANewKeyRevokesThatToo(t *testing.T) {
 	start(t, "runs", copyMember(t, dir, "alice")).expect(t, 0)
 }
 
+func TestAFolderThatMissedNewKeysOfMostReplicasRevokesThem(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=1")
+	c.healthy(t)
+	c.stop(syscall.SIGTERM)
+	copyAuthority(dir, backup)
+	for _, name := range []string{"replica-2", "replica-3"} {
+		start(t, "cluster", "revoke", dir, name).expect(t, 0)
+		start(t, "cluster", "issue", dir, name).expect(t, 0)
+	}
+	copyAuthority(backup, dir)
+	for _, name := range []string{"replica-2", "replica-3"} {
+		start(t, "cluster", "revoke", dir, name).expect(t, 0)
+	}
+	expectMessage(t, 3, "fewer than 2", "cluster", "revoke", dir, "replica-1")
+	startUp(t, dir).healthy(t)
+}
+
+func TestAFolderThatMissedANewRoleSparesTheLastOperator(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	digests(t, rehearseArgs("--data", dir, "--through=baseline")...)
+	start(t, "cluster", "issue", dir, "operator", "--role=operator").expect(t, 0)
+	start(t, "cluster", "issue", dir, "alice", "--role=viewer").expect(t, 0)
+	copyAuthority(dir, backup)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
+	start(t, "cluster", "revoke", dir, "operator").expect(t, 0)
+	copyAuthority(backup, dir)
+	expectMessage(t, 3, "may have made alice the last operator", "cluster", "revoke", dir, "alice")
+	start(t, "cluster", "issue", dir, "bob", "--role=operator").expect(t, 0)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+}
+
 func TestARemovalShutsOutANodeThatAnotherCopyAdded(t *testing.T) {
 	t.Parallel()
 	dir, backup := t.TempDir(), t.TempDir()
