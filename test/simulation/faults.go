@@ -148,7 +148,7 @@ func (c *cluster) rollBack(r *replicaNode, downtime time.Duration) {
 	image := pick(c.world, []int{0, len(r.images) - 1, c.random.IntN(len(r.images))})
 	c.note("rollback", "%s to image %d of %d, for %s", r.name, image, len(r.images), downtime)
 	r.disk, r.bad = r.images[image].Clone(), true
-	r.crampedUntil = 0
+	r.crampedUntil, r.emptied = 0, false
 }
 
 // ambush sets up what the start-up rule exists for. A minority is cut off while the others commit.

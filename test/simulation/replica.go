@@ -25,6 +25,8 @@ type replicaNode struct {
 	disk   *disk.Memory
 	images []*disk.Memory // earlier states of the disk, the empty one first
 	bad    bool           // the disk has gone back, and the replica has not caught up since
+	// emptied is set if it has lost its journal, and stayed cramped.
+	emptied bool
 	// hairTrigger makes the power fail just after it has sent something while a write is unsaved.
 	hairTrigger bool
 	doomed      bool // the power will fail during the next write
@@ -198,7 +200,7 @@ func (d watchedDisk) Write(batch []disk.Record) error {
 		return errPowerCut
 	}
 	large := len(batch) > 2 || len(batch) == 2 && len(batch[1].Value) > smallMessage
-	if r.now < r.crampedUntil && large {
+	if r.now < r.crampedUntil && large && r.now > r.booted { // A new file fits.
 		return disk.ErrFull
 	}
 	if r.chance(3) {

@@ -65,21 +65,33 @@ func (r *replicaNode) fill(length time.Duration) {
 	r.schedule(length, func() { r.disk.Limit(math.MaxInt) })
 }
 
-// cramp fills a minority of the disks early in the storm. After it, any replicas restart once more.
+// cramp fills a minority of the disks in the storm. After it each replica may restart, or a full one be emptied.
 func (c *cluster) cramp() {
 	end := c.lasting(stormTime + siegeTime)
 	for _, i := range c.random.Perm(len(c.replicas))[:len(c.replicas)/2] {
 		r := c.replicas[i]
-		c.schedule(c.upTo(stormTime/2), func() {
+		var fill func()
+		patient := c.chance(60) // No journal begins beside a full disk.
+		fill = func() {
+			if patient && !r.folder.founded && c.now < stormTime+longestFault {
+				c.schedule(time.Second, fill)
+				return
+			}
 			c.note("cramped", "%s", r.name)
 			r.crampedUntil = end
-		})
+		}
+		c.schedule(c.upTo(stormTime/2), fill)
 	}
 	c.schedule(stormTime+longestFault, func() {
 		c.weather = weather{}
 		for _, r := range c.replicas {
 			if c.chance(50) {
 				c.outage(r.process, true, c.span(time.Second))
+			} else if r.crampedUntil == end && r.folder.founded && c.mayGoBad(r) {
+				c.note("emptied", "%s", r.name)
+				c.outage(r.process, true, c.span(time.Second))
+				r.disk = r.images[0].Clone()
+				r.bad, r.emptied = true, true
 			}
 		}
 	})
@@ -108,7 +120,7 @@ func (c *cluster) inTouch(places uint) bool {
 		switch {
 		case !r.status.CaughtUp && c.now-r.booted <= probeEvery: // It was down since the last look.
 			return false
-		case c.now < r.crampedUntil && r.status.Applied == 0:
+		case c.now < r.crampedUntil && r.status.Applied == 0 && !r.emptied:
 			return false
 		case c.now < r.crampedUntil:
 			cramped++

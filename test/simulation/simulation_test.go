@@ -48,7 +48,7 @@ func TestSieges(t *testing.T) {
 
 func TestCrampedDisks(t *testing.T) {
 	testsize.Long(t)
-	playSchedules(t, *firstSeed|simulation.Cramped|simulation.Slips, "cramped", "headway")
+	playSchedules(t, *firstSeed|simulation.Cramped|simulation.Slips, "cramped", "emptied", "headway")
 }
 
 func TestDistantReplicas(t *testing.T) {

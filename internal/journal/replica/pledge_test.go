@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -47,6 +49,61 @@ func TestARestartBesideAFullDiskStopsNoRead(t *testing.T) {
 	}
 }
 
+// emptiedAndFull returns a cluster in which C has started empty, on a disk that takes neither log nor checkpoint.
+func emptiedAndFull(t *testing.T) *script {
+	s, _ := overfilled(t, "ABC", "C")
+	for range 20 { // A checkpoint replaces the first entries.
+		s.propose("A", "filler", "AB")
+	}
+	small := disk.NewMemory()
+	small.Limit(2 << 10)
+	s.boot("C", small)
+	s.run("ABC")
+	if applied := s.actors["C"].Status().Applied; applied != 0 {
+		t.Fatalf("C has applied %d entries", applied)
+	}
+	return s
+}
+
+func TestARestartBesideAnEmptiedFullDiskStopsNoRead(t *testing.T) {
+	s := emptiedAndFull(t)
+	for _, restarted := range []string{"B", "A", "ABC"} {
+		for _, name := range restarted {
+			s.restart(string(name))
+		}
+		s.run("ABC")
+		s.run("ABC")
+		if !s.read("A", "ABC").ok || !s.read("B", "ABC").ok {
+			t.Fatalf("after a restart of %s, no read is answered", restarted)
+		}
+		s.save("B", "after "+restarted, "ABC")
+	}
+}
+
+func TestAnEmptiedFullDiskHidesNoLostMajority(t *testing.T) {
+	s := emptiedAndFull(t)
+	s.boot("B", disk.NewMemory())
+	s.run("ABC")
+	s.run("ABC")
+	if s.actors["B"].Status().CaughtUp {
+		t.Error("violation: B has caught up although most disks were empty")
+	}
+}
+
+func TestNoJournalBeginsOnThePledgeOfAnEmptyDisk(t *testing.T) {
+	for free := 0; free < 400; free += 10 {
+		s := &script{t: t, members: []string{"A", "B", "C"}, random: newRandom(), actors: map[string]*actor{}}
+		for _, name := range s.members {
+			s.boot(name, disk.NewMemory())
+		}
+		s.actors["C"].disk.Limit(free)
+		s.elect("A", "ABC")
+		if s.actors["A"].Status().CaughtUp && s.actors["C"].Status().Applied == 0 {
+			t.Fatalf("violation: with %d bytes, C knows of no commit, and A has caught up", free)
+		}
+	}
+}
+
 func TestARestartBesideAFullDiskGetsPastManyUncommittedEntries(t *testing.T) {
 	s, _ := overfilled(t, "ABC", "C")
 	s.upload("A", randomBlobs(60, 300), "A")
@@ -64,6 +121,22 @@ func TestARestartBesideAFullDiskWaitsForItsPledge(t *testing.T) {
 	if s.actors["B"].Status().CaughtUp {
 		t.Error("violation: B has caught up without a word from C")
 	}
+}
+
+func TestFiveReplicasReadWithOneDownOneFullAndOneRestarted(t *testing.T) {
+	s, _ := overfilled(t, "ABCDE", "D")
+	s.restart("B")
+	s.run("ABCD")
+	s.run("ABCD")
+	stopped := errors.New("the restarted replica waits for the one that is down")
+	var wrong error
+	if !s.actors["B"].Status().CaughtUp || !s.read("B", "ABCD").ok {
+		wrong = stopped
+	}
+	known.Issue(t, wrong, stopped)
+	s.run("ABCDE")
+	s.run("ABCDE")
+	s.save("B", "step", "ABCDE")
 }
 
 // replacedBesideAFullDisk returns the earlier B, which has missed the step that A and its replacement have saved.
