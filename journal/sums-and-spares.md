@@ -40,6 +40,8 @@ The simpler design is 1ac9feaf, which only moves troupes. These are the play's s
 | Calm | 2.6 to 3.0 | 3.0 to 3.2 | 2.4 |
 | Stalls | 2.8 to 3.6 | 2.8 to 3.0 | 3.3 to 4.2 |
 
+A killed worker added nothing with spares, and no troupe was cast again. Without them it added about 0.3 s. Those runs had a busy host, so only two of each could be compared.
+
 | Machines | 44 troupes | 44, and 44 spares |
 |---|--:|--:|
 | The first cluster | 3.00, 2.90, 2.64, 2.39, 3.01 | 2.56, 2.95, 2.28, 2.62, 3.31 |
@@ -54,6 +56,8 @@ The simpler design is 1ac9feaf, which only moves troupes. These are the play's s
 | A far troupe gets ahead between cues, always equally far: a troupe's seconds within exchanges, of 64 | 0.48 | 0.37 |
 | The play, on one machine | 2.7 to 3.4 | 2.6 to 3.0 |
 | Exchanges, on machines | 77 to 84 | 72 to 80 |
+
+The conductor also adds up the answers that come early, while it waits for the last. Its own gain is not established: the one timing with and without it had a busy host. On the later cluster `twenty-million` spent 0.50 s between exchanges, for 0.78 on the earlier, but the conductor had also been made quicker.
 
 ## Not kept, and not built
 
