@@ -43,4 +43,4 @@ The tests are `TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat`, `TestA
 
 **Cost.** Each revocation, and each repeat, adds one entry to the list. `issue` and `move` need no cluster, so a folder that has missed a member's revocation gives it a key that is refused, until the member is revoked again. So does 42831560, for a member that this release has revoked.
 
-**Limits.** A node of 42831560 refuses only the keys that the folder knew, and an approval with another key ends only if the revocation is saved after the upgrade. If a restore or a recovery has lost a revocation, and the folder has missed it too, then nothing tells of the generation after it. Only a rotation shuts that out.
+**Limits.** A name that the folder has never known exits 2, since a typing error must not pass for a revocation. `issue` and then `revoke` shut out all its keys. A node of 42831560 refuses only the keys that the folder knew, and an approval with another key ends only if the revocation is saved after the upgrade. If a restore or a recovery has lost a revocation, and the folder has missed it too, then nothing tells of the generation after it. Only a rotation shuts that out.

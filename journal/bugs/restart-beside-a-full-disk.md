@@ -27,4 +27,4 @@
 
 **Too narrow at first.** A tester of the fix emptied the full replica, whose volume then took no checkpoint. It never applied an entry, and so never pledged, since point 11 needs every disk to know of a commit. Now an empty replica pledges too, but is asked only by a leader that knows of a commit. That took every disk, so the empty one has lost its own, and is as if it had saved the marker before that. This was argued and simulated: the models let empty disks pledge already. `TestCrampedDisks` had exempted such a replica, and now empties some. See also `TestARestartBesideAnEmptiedFullDiskStopsNoRead`, `TestAnEmptiedFullDiskHidesNoLostMajority` and `TestNoJournalBeginsOnThePledgeOfAnEmptyDisk`.
 
-**Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal (`TestFiveReplicasReadWithOneDownOneFullAndOneRestarted`, expected to fail). The only way tried is the last in the table. The leader and the full replica must run this release, and that one must be able to save a vote. If it has a log, it must have applied an entry. If it alone has the longest log, it must also be able to save an empty entry.
+**Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal (`TestFiveReplicasReadWithOneDownOneFullAndOneRestarted`, expected to fail). The only way considered is the last in the table. Of three, one that is down beside a full one stops reads too, since a new leader must first commit an entry (`TestReadsOutliveTheLeaderBesideAFullDisk`, likewise). No fix was tried for that. On real processes, `runs` exited 4 whichever of the two was down, and answered 0.8 s after its return. The leader and the full replica must run this release, and that one must be able to save a vote. If it has a log, it must have applied an entry. If it alone has the longest log, it must also be able to save an empty entry.

@@ -123,6 +123,22 @@ func TestARestartBesideAFullDiskWaitsForItsPledge(t *testing.T) {
 	}
 }
 
+func TestReadsOutliveTheLeaderBesideAFullDisk(t *testing.T) {
+	s, _ := overfilled(t, "ABC", "C")
+	s.run("BC")
+	s.run("BC")
+	stopped := errors.New("the new leader's first entry needs the full disk")
+	var wrong error
+	if !s.read("B", "BC").ok {
+		wrong = stopped
+	}
+	known.Issue(t, wrong, stopped)
+	s.restart("A")
+	s.run("ABC")
+	s.run("ABC")
+	s.save("B", "step", "ABC")
+}
+
 func TestFiveReplicasReadWithOneDownOneFullAndOneRestarted(t *testing.T) {
 	s, _ := overfilled(t, "ABCDE", "D")
 	s.restart("B")
