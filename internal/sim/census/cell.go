@@ -80,7 +80,7 @@ func (t *tally) fill(ctx context.Context, site int, parts [][]byte) ([]cell, err
 		c.view = t.viewOf(site, i)
 		if c.view != (View{}) {
 			c.long = map[rhythm]*pile[series]{}
-			c.agenda.Reset(c.view.Span, false)
+			c.agenda.Reset(c.view.Span)
 		}
 	}
 	first := 0

@@ -68,7 +68,7 @@ func eachLedger[T any](ctx context.Context, sheets Sheets, most bool, find func(
 			l.steps = []step{{all.unknown, int32(s.Origin), load.OverBoth}}
 			own = slices.Concat(own, columns[len(found)+i])
 		}
-		l.agenda.Reset(keyset.Span{From: s.Origin, To: s.End}, false)
+		l.agenda.Reset(keyset.Span{From: s.Origin, To: s.End})
 		for _, data := range own {
 			if err := readColumn(ctx, data, l.enter); err != nil {
 				return err

@@ -31,11 +31,8 @@ func cellBitsOf(folded bool) uint8 {
 // An Agenda holds the tries that one site is sent in a span, by the tile in which they begin.
 type Agenda struct {
 	keyset.Span
-	folded bool
-	// A tile has 1<<secondBits seconds.
-	secondBits uint8
-	tiles      [][]*bundle
-	work       int64
+	tiles [][]*bundle
+	work  int64
 }
 
 // A bundle holds a few series. Lists that grow would leave several times their size behind, on each machine's memory.
@@ -56,10 +53,9 @@ type series struct {
 }
 
 // Reset empties the agenda, for another span.
-func (a *Agenda) Reset(span keyset.Span, folded bool) {
-	*a = Agenda{Span: span, folded: folded}
-	a.secondBits = tileBits + PageBits - cellBitsOf(folded)
-	a.tiles = make([][]*bundle, int((span.To-1-a.zero())>>a.secondBits)+1)
+func (a *Agenda) Reset(span keyset.Span) {
+	*a = Agenda{Span: span}
+	a.tiles = make([][]*bundle, int((span.To-1-a.zero())>>tileBits)+1)
 }
 
 func (a *Agenda) zero() int64 { return a.From & -PageSeconds }
@@ -68,7 +64,7 @@ func (a *Agenda) zero() int64 { return a.From & -PageSeconds }
 func (a *Agenda) Add(t *Tries, times Rate) {
 	first, last := t.From(a.From)-a.zero(), min(int64(t.Last), a.To-1)-a.zero()
 	if first <= last && t.Weight > 0 {
-		tile := &a.tiles[first>>a.secondBits]
+		tile := &a.tiles[first>>tileBits]
 		if len(*tile) == 0 || (*tile)[len(*tile)-1].count == inBundle {
 			b, _ := bundles.Get().(*bundle)
 			b.count, *tile = 0, append(*tile, b)
@@ -76,7 +72,7 @@ func (a *Agenda) Add(t *Tries, times Rate) {
 		b := (*tile)[len(*tile)-1]
 		b.series[b.count] = series{Rate(t.Weight) * times, int32(first), int32(last), max(t.Period, 1), t.Way}
 		b.count++
-		a.work += 1 + (last-first)>>a.secondBits
+		a.work += 1 + (last-first)>>tileBits
 	}
 }
 
@@ -122,8 +118,8 @@ func (c *Count) Tiles(a *Agenda, first, every int) iter.Seq[keyset.Span] {
 					c.going = append(c.going, b.series[:b.count]...)
 				}
 			}
-			from := max(a.zero()+int64(tile)<<a.secondBits, a.From)
-			span := c.Begin(keyset.Span{From: from, To: a.To}, a.folded, len(c.going))
+			from := max(a.zero()+int64(tile)<<tileBits, a.From)
+			span := c.Begin(keyset.Span{From: from, To: a.To}, false, len(c.going))
 			c.addGoing(int32(c.zero - a.zero()))
 			c.End()
 			if !yield(span) {

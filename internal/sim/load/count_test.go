@@ -14,7 +14,7 @@ func TestACountHasTheTriesOfEachSecond(t *testing.T) {
 	for _, series := range []int{3000, 3, 100, 40_000} {
 		random := rand.New(rand.NewPCG(uint64(series), 4))
 		span := keyset.Span{From: -random.Int64N(tileCells), To: tileCells + random.Int64N(tileCells)}
-		agenda.Reset(span, false)
+		agenda.Reset(span)
 		want := make([]Traffic, span.To-span.From)
 		for range series {
 			tries := Tries{

@@ -45,8 +45,6 @@ type Play struct {
 	// Shares is final before Reached.
 	Shares *load.Shares
 	Progress
-	// Rounds and Flips count the exchanges with the cast, and the actors that it has played again.
-	Rounds, Flips int
 	// From Stirred on, no query has been lost and no event counted.
 	Stirred int64
 
@@ -157,7 +155,6 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 		return err
 	})
 	rest := p.intray.close(answers)
-	p.Rounds++
 	p.afresh = errors.Is(err, ErrRecast)
 	if p.afresh {
 		p.complete = p.frontier
@@ -169,7 +166,6 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	found, points := p.collect(cue, answers, rest)
 	p.pace.adapt(cue, &found, points)
 	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
-	p.Flips += found.Flips
 	if !cue.Afresh {
 		p.reviewThreads(&found, len(p.stale), int(p.frontier>>load.PageBits-cue.Frontier>>load.PageBits))
 	}

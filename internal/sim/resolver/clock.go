@@ -246,18 +246,18 @@ func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
 	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.Validity+r.clock.early+1)
 }
 
-// keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle, and for all.
-func (r *Resolver) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
+// keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle.
+func (r *Resolver) keepsTime(set *keyset.KeySet) bool {
 	w, ahead := r.World, r.date(0)
 	least, most := set.Inception-set.From-r.clock.early, set.Expiration-set.From+r.clock.late
 	youngest, oldest := ahead+w.Fastest, ahead+w.Slowest+w.ResignEvery
-	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
+	return least <= oldest && youngest <= most
 }
 
 // latestAcceptance returns the last elapsed time at which it can have accepted a key that it has at a moment. If its
 // clock is too far ahead to verify anything, it did so before that went wrong.
 func (r *Resolver) latestAcceptance(at int64) int64 {
-	if sometimes, _ := r.keepsTime(r.World.SignedAt(at)); !sometimes {
+	if !r.keepsTime(r.World.SignedAt(at)) {
 		return r.clock.whenSet(at) - max(r.lastingError(at), 0)
 	}
 	return r.clock.whenSet(at)
