@@ -69,6 +69,7 @@ type Coordinator struct {
 	metrics metrics
 	tasks   sync.WaitGroup // what Run has started
 	turns   sync.Map       // from a turn to a channel that closes when it is over
+	stops   sync.Map       // from a stop to a channel that closes when it is answered
 
 	mu       sync.Mutex // guards the rest
 	machine  *lead.Machine

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,16 +72,30 @@ func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
 		c.startCoordinator(first)
 		var cramped []bool
 		var ballast []byte
+		var stop atomic.Uint64
+		var stopped atomic.Bool
 		wire := tripwire{trip: func() {}, meddle: func(call *link.Call) {
 			ballast = nil
+			if call.Brief != nil && call.Brief.Stop {
+				stop.Store(uint64(call.Ticket))
+			}
 			if play := playOf(call); play != nil {
 				cramped = append(cramped, play.Cramped)
+				if play.Cramped && !stopped.Load() {
+					t.Error("the play is begun again while its stop could still end it")
+				}
 				if !play.Cramped {
 					ballast, call.Ticket = make([]byte, room*5/4), 0 // It is never answered.
 					runtime.GC()
 				}
 			}
 		}}
+		wire.see = func(m link.Message) {
+			if m.Return != nil && m.Return.Ticket != 0 && uint64(m.Return.Ticket) == stop.Load() {
+				time.Sleep(100 * time.Millisecond)
+				stopped.Store(true)
+			}
+		}
 		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)

@@ -112,6 +112,7 @@ func (c *Coordinator) attend(
 			return nil, ctx.Err()
 		}
 	}
+	c.awaitStop(ctx, p)
 	brief.Play, err = link.Pack(from)
 	if err != nil {
 		return nil, err
@@ -188,8 +189,29 @@ func (c *Coordinator) callOff(ctx context.Context, p *ledPlay) {
 		return
 	}
 	if next, _, _ := c.route(p.conductor, false); next != nil { // Otherwise it expires.
-		conductor, stop := p.conductor, link.Order{Brief: &link.Brief{Key: p.key, Stop: true}}
-		go func() { _, _ = next.link.Call(context.WithoutCancel(ctx), conductor, stop) }()
+		s, answered := stop{p.conductor, p.key}, make(chan struct{})
+		c.stops.Store(s, answered)
+		go func() {
+			order := link.Order{Brief: &link.Brief{Key: s.key, Stop: true}}
+			_, _ = next.link.Call(context.WithoutCancel(ctx), s.conductor, order)
+			c.stops.CompareAndDelete(s, answered)
+			close(answered)
+		}()
+	}
+}
+
+// A stop is on its way to a play's conductor.
+type stop struct{ conductor, key string }
+
+// awaitStop keeps a play that is begun again from overtaking its own stop, which would then end it.
+func (c *Coordinator) awaitStop(ctx context.Context, p *ledPlay) {
+	const longest = time.Second // A conductor may be frozen.
+	if answered, sent := c.stops.Load(stop{p.conductor, p.key}); sent {
+		select {
+		case <-answered.(chan struct{}):
+		case <-time.After(longest):
+		case <-ctx.Done():
+		}
 	}
 }
 
