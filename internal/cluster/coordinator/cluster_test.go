@@ -49,6 +49,8 @@ type cluster struct {
 	log     func(node string) *slog.Logger
 	// stolen holds the share that the hosts of some nodes take, by name.
 	stolen map[string]float64
+	// overhear, unless nil, is given every call on the links of workers. It is set before they start.
+	overhear func(*link.Call)
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -148,7 +150,11 @@ func (c *cluster) startWorker(name string) {
 }
 
 func (c *cluster) startWorkerAs(name string, config worker.Config) {
-	c.startWorkerBy(name, config, c.dialer((*coordinator.Coordinator).ServeWorker))
+	dial := c.dialer((*coordinator.Coordinator).ServeWorker)
+	if c.overhear != nil {
+		dial = c.through(func(link.Message) bool { return true })
+	}
+	c.startWorkerBy(name, config, dial)
 }
 
 func (c *cluster) startWorkerBy(name string, config worker.Config, dial link.Dialer) {
@@ -180,6 +186,9 @@ func (c *cluster) through(passes func(link.Message) bool) link.Dialer {
 	relay := func(from, to *link.Link) {
 		defer to.Close()
 		for m, err := from.Receive(); err == nil; m, err = from.Receive() {
+			if m.Call != nil && c.overhear != nil {
+				c.overhear(m.Call)
+			}
 			if passes(m) {
 				to.Send(m)
 			}

@@ -1,12 +1,46 @@
 package coordinator_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/cluster/link"
 )
+
+// A seating holds the seats that cues have asked for. The workers' counts may be lower: a copy that the other outruns
+// can be dismissed before it is cast.
+type seating struct {
+	mu   sync.Mutex
+	byID map[uint64]link.Seat
+}
+
+func (s *seating) note(call *link.Call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cue := call.Cue; cue != nil && cue.Shards.Len() > 0 && s.byID[cue.ID].Spare == "" {
+		s.byID[cue.ID] = cue.Seat
+	}
+}
+
+// check wants one seat with a spare for each position, and no more copies cast than those.
+func (s *seating) check(t *testing.T, copies int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seated := map[int]bool{}
+	for _, seat := range s.byID {
+		for position := seat.Shards.From; position < seat.Shards.To; position++ {
+			if seated[position] || seat.Spare == "" {
+				t.Errorf("position %d was seated again, or without a spare: %+v", position, seat)
+			}
+			seated[position] = true
+		}
+	}
+	if copies < len(seated) || copies > 2*len(seated) {
+		t.Errorf("%d copies of %d shards were cast", copies, len(seated))
+	}
+}
 
 // The watched worker has the most memory, and so a troupe.
 func TestATroupeWithASpareIsNotCastAgain(t *testing.T) {
@@ -25,18 +59,21 @@ func TestATroupeWithASpareIsNotCastAgain(t *testing.T) {
 						t.Errorf("it has a spare of %q", call.Cue.Worker)
 					}
 				}
+				seats := seating{byID: map[uint64]link.Seat{}}
+				c.overhear = seats.note
 				workers := c.startCrew(30, wire)
 				c.submit("storm", p, pop, 1)
 				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
 					t.Errorf("after %d cues (-alone +cluster):\n%s", wire.cues.Load(), diff)
 				}
-				cast, spares := 0, 0
+				copies, spares := 0, 0
 				for _, name := range workers {
-					cast += c.metric(name, "worker_shards_total", "play")
+					copies += c.metric(name, "worker_shards_total", "play")
 					spares += c.metric(name, "worker_shards_total", "spare")
 				}
-				if cast != spares || cast == 0 {
-					t.Errorf("%d shards were cast, and %d as spares", cast, spares)
+				seats.check(t, copies+spares)
+				if spares == 0 {
+					t.Error("no spare was cast")
 				}
 			})
 		})
