@@ -199,28 +199,40 @@ func TestStepWhenReady(t *testing.T) {
 	}
 }
 
-// longRound is a cluster whose report shows no progress, and is done once somebody has asked about the nodes.
+// longRound is a cluster whose report shows no progress.
 type longRound struct {
 	service.Service
-	leader service.Node
-	finish func()
+	look func() (computing bool)
 }
 
 func (l longRound) Computing(context.Context) bool {
-	l.finish()
-	return service.Status{Nodes: []service.Node{l.leader}}.Computing()
+	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Computing: l.look()}
+	return service.Status{Nodes: []service.Node{leader}}.Computing()
 }
 
 func TestALongRoundIsNoStall(t *testing.T) {
-	for leader, want := range map[service.Node]error{
-		{Role: "coordinator", Up: true, Leader: true, Computing: true}: nil,
-		{Role: "coordinator", Up: true, Leader: true}:                  service.ErrStalled,
+	for name, story := range map[string]struct {
+		// For so many looks the leader is computing, and during the next it may finish.
+		looks    int
+		finishes bool
+		want     error
+	}{
+		"it is computing":      {1, true, nil},
+		"it has just finished": {0, true, nil},
+		"it is idle":           {0, false, service.ErrStalled},
 	} {
 		c, ctx := atSwitch(t), t.Context()
 		run := must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
-		cluster := longRound{c, leader, func() { c.Compute(t, "r") }}
-		if _, err := service.Await(ctx, cluster, run, service.Wait{Patience: 1}); !errors.Is(err, want) {
-			t.Errorf("with %+v: got %v, want %v", leader, err, want)
+		look := func() bool {
+			story.looks--
+			if story.looks == -1 && story.finishes {
+				c.Compute(t, "r")
+			}
+			return story.looks >= 0
+		}
+		_, err := service.Await(ctx, longRound{c, look}, run, service.Wait{Patience: 1})
+		if !errors.Is(err, story.want) || story.looks >= 0 {
+			t.Errorf("%s: got %v with %d looks to go, want %v", name, err, story.looks+1, story.want)
 		}
 	}
 }

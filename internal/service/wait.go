@@ -79,7 +79,7 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		case <-look:
 			advanced, looked = time.Now(), time.Now()
 			look = nil
-		case time.Since(advanced) > wait.Patience:
+		case time.Since(advanced) > wait.Patience && standsStill(ctx, s, next.Run):
 			return next.Run, ErrStalled
 		default:
 			looked, look = time.Now(), nil
@@ -87,6 +87,12 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 		last = next
 	}
 	return last.Run, last.Run.Stopped()
+}
+
+// standsStill reads a run once more, since nobody is computing one that has just been finished either.
+func standsStill(ctx context.Context, s Service, run journal.Run) bool {
+	now, err := s.Run(ctx, run.Name)
+	return err != nil || now.Head == run.Head && now.Computing()
 }
 
 func replaced(run journal.Run) error {

@@ -26,6 +26,8 @@ func (w workerless) Watch(ctx context.Context, _ string, _ uint64) (service.Prog
 	return service.Progress{Run: w.run}, ctx.Err()
 }
 
+func (w workerless) Run(context.Context, string) (journal.Run, error) { return w.run, nil }
+
 func (w workerless) Computing(context.Context) bool {
 	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Computing: time.Now().Before(w.solvesUntil)}
 	return service.Status{Nodes: []service.Node{leader}}.Computing()

@@ -9,6 +9,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-copy-cleared-a-doubt-in-two-more-ways](a-copy-cleared-a-doubt-in-two-more-ways.md) | A copy cleared a doubt in two more ways |
 | [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
+| [a-finished-report-seemed-stalled](a-finished-report-seemed-stalled.md) | A finished report seemed to have stalled |
 | [a-forwarder-lacked-a-key-anyway](a-forwarder-lacked-a-key-anyway.md) | A forwarder that had fallen back was sure to lack a key |
 | [a-forwarder-outlasted-its-caches-recovery](a-forwarder-outlasted-its-caches-recovery.md) | A forwarder that had fallen back was sure to fail until its cache recovered |
 | [a-forwarder-that-fell-back-failed-anyway](a-forwarder-that-fell-back-failed-anyway.md) | A forwarder that had fallen back was said to fail whatever was dropped |
@@ -19,6 +20,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-lenient-caches-home-decided](a-lenient-caches-home-decided.md) | A client validated by the home of a cache that takes an expired set |
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
+| [a-play-overtook-its-own-stop](a-play-overtook-its-own-stop.md) | A play overtook its own stop |
 | [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
 | [a-retired-sites-bad-data-was-forgotten](a-retired-sites-bad-data-was-forgotten.md) | Two more things outlasted a layout |
 | [a-samples-peak-was-marked-exact](a-samples-peak-was-marked-exact.md) | A sample's peak was marked exact |

@@ -24,16 +24,20 @@ import (
 
 var previews = flag.Int("previews", 40, "how many records to draw for the dry runs of amendments")
 
+func isBranch(run journal.Run) bool { return strings.Contains(run.Name, "forecast") }
+
 // computeAll brings the reports of the record and its seeds, or those of its branches.
 func (r *record) computeAll(branches bool) {
 	for _, run := range must.Have(r.Runs(r.Context())) {
-		if run.Pending() && strings.Contains(run.Name, "forecast") == branches {
+		if run.Pending() && isBranch(run) == branches {
 			r.Compute(r.T, run.Name)
 		}
 	}
 }
 
 func (r *record) preview(request service.AmendRequest) (preview service.Preview, err error) {
+	r.Undertake(isBranch)
+	defer r.Undertake(func(journal.Run) bool { return false })
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

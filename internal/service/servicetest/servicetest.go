@@ -4,6 +4,7 @@ package servicetest
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,6 +56,8 @@ type Cluster struct {
 	shares sync.Map
 	// computing counts the runs in hand. A wait goes on while there are any, as it does for a real coordinator.
 	computing atomic.Int32
+	// undertaken is as given to Undertake, or nil.
+	undertaken atomic.Pointer[func(journal.Run) bool]
 }
 
 // New returns a cluster without runs.
@@ -64,8 +67,21 @@ func New() *Cluster {
 	return c
 }
 
-func (c *Cluster) survey(context.Context) (status service.Status) {
-	if c.computing.Load() > 0 {
+// Undertake promises that the test will compute some runs whenever they are pending. They are in hand from that moment,
+// so that no wait for them depends on how soon the test gets a processor.
+func (c *Cluster) Undertake(runs func(journal.Run) bool) { c.undertaken.Store(&runs) }
+
+func (c *Cluster) isComputing(ctx context.Context) bool {
+	undertaken := c.undertaken.Load()
+	if computing := c.computing.Load() > 0; computing || undertaken == nil {
+		return computing
+	}
+	runs, _ := c.Runs(ctx) // It fails only once ctx has ended.
+	return slices.ContainsFunc(runs, func(run journal.Run) bool { return run.Pending() && (*undertaken)(run) })
+}
+
+func (c *Cluster) survey(ctx context.Context) (status service.Status) {
+	if c.isComputing(ctx) {
 		status.Nodes = []service.Node{{Name: "coordinator-1", Role: "coordinator", Up: true, Computing: true}}
 	}
 	return status
@@ -83,6 +99,7 @@ func (c *Cluster) Compute(t testing.TB, name string) journal.Run {
 
 // Follow computes every run that comes to await a report, one after another, until the test ends.
 func (c *Cluster) Follow(t testing.TB) {
+	c.Undertake(func(journal.Run) bool { return true })
 	var following sync.WaitGroup
 	t.Cleanup(following.Wait)
 	following.Go(func() {
