@@ -29,7 +29,7 @@ The middle column is 076ffc63. With two coordinators, sums gain `halvard` nothin
 
 ## Spares
 
-An answer is a change to what a troupe has told, so two copies can take turns only if they give the same bytes. Each cue carries a hash of the answers that were taken, and a copy whose own differ refuses it. To the copy that answers, all is then as if it had been the only one. So a difference costs a spare, and never a right answer.
+An answer is a change to what a troupe has told, so two copies can take turns only if they give the same bytes. Each cue carries a hash of the answers that were taken, and a copy whose own differ refuses it. To the copy that answers, all is then as if it had been the only one. So a difference costs a spare, and never a right answer. That takes checking [the cues that begin afresh too](bugs/spare-came-back-with-a-wrong-past.md).
 
 Equal bytes take one thread, the same room, and an automaton that no other troupe has taught. A new one costs no time that could be measured: 0.67 and 0.69 s for a 55th of `halvard`, against 0.67 and 0.73 after a share of the censuses. No copies differed on the machines.
 

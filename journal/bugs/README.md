@@ -672,6 +672,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
 | [sources-are-matched-three-ways](sources-are-matched-three-ways.md) | Logs, captures and updates match a source in three ways |
+| [spare-came-back-with-a-wrong-past](spare-came-back-with-a-wrong-past.md) | A copy of a troupe that had missed cues came back, and changed the records |
 | [stakes-counted-each-path](stakes-counted-each-path.md) | A cache's stake counted a client once for each path |
 | [stale-cache-hands-on-an-expired-set](stale-cache-hands-on-an-expired-set.md) | Clients of a cache that lacks the new key never got the set that had expired in it |
 | [stale-folder-readmitted-the-revoked](stale-folder-readmitted-the-revoked.md) | A folder that had missed a revocation gave that member a new key |

@@ -57,9 +57,8 @@ type Company struct {
 type seat struct {
 	link.Seat
 	hand *hand
-	// spare is the worker that Spare names. trail is the Trail of any cue but one that begins afresh.
+	// spare is the worker that Spare names.
 	spare link.Hand
-	trail uint64
 	// asked is the number of its last cue, and part is nil until it has answered that.
 	asked int
 	part  *part
@@ -106,7 +105,7 @@ func (c *Company) Cast(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, 
 	for _, s := range c.seats {
 		p := s.part
 		i := slices.Index(p.seats, s)
-		s.trail = p.slips[i].Trail
+		s.Trail = p.slips[i].Trail
 		if i == 0 {
 			answers = append(answers, p.answer)
 			points, bytes = points+p.answer.Points(), bytes+p.bytes

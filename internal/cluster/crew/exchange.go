@@ -116,7 +116,7 @@ func (c *Company) cueOwn(ctx context.Context, x *exchange, s *seat) {
 func (c *Company) cueFar(ctx context.Context, x *exchange, seats []*seat) {
 	cue, byID := &link.Cue{Number: c.cues, Packed: x.packed}, make(map[uint64]*seat, len(seats))
 	for _, s := range seats {
-		place := link.Seat{ID: s.ID, Worker: s.Worker, Spare: s.Spare, Trail: s.trail}
+		place := link.Seat{ID: s.ID, Worker: s.Worker, Spare: s.Spare, Trail: s.Trail}
 		if x.cue.Afresh {
 			place = s.Seat
 		}

@@ -73,11 +73,12 @@ type standIn struct {
 
 // A turn is a far troupe's at one cue.
 type turn struct {
-	number int
-	done   chan struct{}
-	trail  uint64
-	told   []byte
-	err    error
+	number   int
+	frontier int64
+	done     chan struct{}
+	trail    uint64
+	told     []byte
+	err      error
 }
 
 func newTheatre(t *testing.T, workers int) *theatre {
@@ -187,9 +188,11 @@ func (th *theatre) turnFor(worker string, own *standIn, far *link.Cue, cue *trou
 		if last != nil {
 			<-last.done
 		}
-		if !cue.Afresh && (last == nil || last.trail != far.Trail) {
+		unmoved := cue.Afresh && (last == nil || last.frontier == cue.Frontier)
+		if !unmoved && (last == nil || last.trail != far.Trail) {
 			return
 		}
+		next.frontier = cue.Frontier
 		answer, err := th.follow(own.life, worker, own, place, cue)
 		next.err = err
 		if err == nil {
@@ -228,7 +231,7 @@ func (th *theatre) follow(
 			return
 		}
 		switch {
-		case !cue.Afresh && (!own.cast || own.heard != cue.Frontier-1):
+		case !cue.Afresh && (!own.cast || own.heard != cue.Frontier-1), own.cast && own.heard < cue.Frontier-1:
 			th.t.Errorf("a troupe that last heard of %d is cued at %d", own.heard, cue.Frontier)
 		case !own.cast:
 			work *= 10

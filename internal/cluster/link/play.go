@@ -102,8 +102,8 @@ type Seat struct {
 	ID uint64
 	// Worker is the Instance that has the troupe. Spare, unless empty, has a copy, and the first answer counts.
 	Worker, Spare string
-	// Trail is a hash of the answers that the conductor has taken, since the last cue that began afresh. Each answer is
-	// a change to those, so a copy may go on only if it has given the very same.
+	// Trail is a hash of the answers that the conductor has taken. Each answer is a change to those, and the frontier
+	// rests on their findings. So a copy may go on only if it has given the very same.
 	Trail uint64
 	// Only a cue that begins afresh needs the rest.
 	Shards  dispatch.Range

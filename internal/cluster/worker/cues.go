@@ -44,8 +44,9 @@ func (w *Worker) answerCue(ctx context.Context, order link.Order) (*link.Answer,
 		return &link.Answer{Told: s.told}, s.err
 	case number < last || s.life.Err() != nil:
 		return nil, link.ErrGone // Nobody is waiting for it any more.
-	case cue.Afresh:
-	case number > last+1:
+	case cue.Afresh && (last == 0 || cue.Frontier == s.frontier):
+		// Even afresh, a troupe keeps its actors' past. So only answers that have moved no frontier may be missing.
+	case !cue.Afresh && number > last+1:
 		return nil, link.ErrGone // It has missed one, or was lost and a late copy of an earlier cue has cast it again.
 	case s.trail != order.Cue.Trail:
 		w.log.Info("leaving a troupe to its other copy, whose answers differ", "cue", number)
@@ -89,8 +90,8 @@ func (w *Worker) takeCue(s *seat, order link.Order, cue *troupe.Cue) {
 	if err == nil {
 		s.told, err = answer.MarshalBinary()
 	}
-	s.trail, s.err = order.Cue.TrailWith(s.told), err
-	s.mayGetAhead = err == nil
+	s.frontier, s.trail = cue.Frontier, order.Cue.TrailWith(s.told)
+	s.err, s.mayGetAhead = err, err == nil
 	time.AfterFunc(sending, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

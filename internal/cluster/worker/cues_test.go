@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
+	simulated "halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
@@ -22,6 +25,19 @@ import (
 type line struct {
 	order link.Order
 	told  []byte
+}
+
+// conductWith takes a play to its end, with a cast of one seat.
+func conductWith(t *testing.T, job *engine.Job, from *engine.Play, seat *link.Seat, cast simulated.Cast) *engine.Play {
+	conductor := engine.Rehearsal{Job: job, Threads: 1}
+	conductor.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})
+	}
+	conductor.Cast = func(casting engine.Casting) engine.Company {
+		seat.Casting = casting
+		return engine.Company{Cast: cast, Slack: func() int { return 1 << 12 }}
+	}
+	return must.Have(conductor.Conduct(t.Context(), from, engine.Audience{}))
 }
 
 // withScript has a worker play a storm in a seat that has a spare. It then calls a test with that, which is yet to
@@ -46,15 +62,7 @@ func withScript(t *testing.T, test func(t *testing.T, spare *Worker, script []li
 			answer, err := crew.Decode(told)
 			return []*troupe.Answer{answer}, err
 		}
-		conductor := engine.Rehearsal{Job: job, Threads: 1}
-		conductor.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
-			return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 1})
-		}
-		conductor.Cast = func(casting engine.Casting) engine.Company {
-			seat.Casting = casting
-			return engine.Company{Cast: cast, Slack: func() int { return 1 << 12 }}
-		}
-		must.Have(conductor.Conduct(t.Context(), play, engine.Audience{}))
+		conductWith(t, job, play, &seat, cast)
 		if len(script) < 8 {
 			t.Fatalf("the play has only %d cues", len(script))
 		}
@@ -109,4 +117,65 @@ func TestASpareGivesUp(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+// Either copy misses cues while the other answers, and the play often begins afresh.
+func TestAPlayEndsAlikeWhicheverCopyMissesCues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		want := playWithCopies(t, nil)
+		for seed := range uint64(4) {
+			if !reflect.DeepEqual(want, playWithCopies(t, rand.New(rand.NewPCG(seed, 0)))) {
+				t.Errorf("with seed %d, the play is unlike a calm one", seed)
+			}
+		}
+	})
+}
+
+// playWithCopies returns the result of a storm in a seat that has a spare. Without random, nothing goes wrong.
+func playWithCopies(t *testing.T, random *rand.Rand) *engine.Play {
+	var copies [2]*Worker
+	for i := range copies {
+		copies[i] = must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Threads: 1}))
+		defer copies[i].Close()
+	}
+	order, from := storm()
+	copies[0].engage(&order)
+	job := must.Have(copies[0].jobs.Get(t.Context(), order.Inputs))
+	seat := link.Seat{
+		Worker: copies[0].node.Instance, Spare: copies[1].node.Instance, Shards: dispatch.Range{To: job.Shards()},
+	}
+	oneIn := func(odds int) bool { return random != nil && random.IntN(odds) == 0 }
+	number, cutOff := 0, false
+	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
+		if !cue.Afresh && oneIn(4) {
+			cutOff = false
+			return nil, simulated.ErrRecast
+		}
+		if !cue.Afresh && !cutOff && oneIn(2) {
+			cutOff = true
+			slices.Reverse(copies[:])
+		}
+		number++
+		order.Cue = &link.Cue{Seat: seat, Number: number, Packed: must.Have(link.Pack(cue))}
+		var told []byte
+		for i, w := range copies {
+			if i == 0 && cutOff {
+				continue
+			}
+			if answer, err := w.answerCue(ctx, order); err == nil && told == nil {
+				told = answer.Told
+			}
+		}
+		if told == nil {
+			copies[0].dismiss(seat.ID)
+			copies[1].dismiss(seat.ID)
+			seat.ID, seat.Trail = seat.ID+1, 0
+			cutOff = false
+			return nil, simulated.ErrRecast
+		}
+		seat.Trail = seat.TrailWith(told)
+		answer, err := crew.Decode(told)
+		return []*troupe.Answer{answer}, err
+	}
+	return conductWith(t, job, from, &seat, cast)
 }

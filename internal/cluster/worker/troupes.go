@@ -44,14 +44,15 @@ type seat struct {
 	spare  atomic.Bool
 	number atomic.Int64
 
-	// mu is held while it follows a cue, and guards the rest. The last three are of the last cue.
+	// mu is held while it follows a cue, and guards the rest. The last four are of the last cue.
 	mu                sync.Mutex
 	cast, mayGetAhead bool
 	// moved is closed when it begins the next.
-	moved chan struct{}
-	trail uint64
-	told  []byte
-	err   error
+	moved    chan struct{}
+	frontier int64
+	trail    uint64
+	told     []byte
+	err      error
 }
 
 // seatFor returns a seat, and makes it for a cue that begins afresh.

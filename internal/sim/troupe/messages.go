@@ -9,7 +9,8 @@ import (
 
 // A Cue is what every troupe of a play is told in one round.
 type Cue struct {
-	// Afresh has it forget all shares, all that is watched and all that it has told.
+	// Afresh has it forget all shares, all that is watched and all that it has told. Its actors keep their past, so
+	// unless it is new, it must have answered every cue that has moved the Frontier.
 	Afresh bool
 	// All before Frontier is final. The shares before Window have been corrected, and later ones are guesses.
 	// Every log should reach Ahead.
