@@ -21,9 +21,9 @@ type staff struct {
 // thrift returns how many times the usual work a thread must have.
 func (s *Stage) thrift() int {
 	if s.Abreast {
-		return 4
+		return 6
 	}
-	return 1
+	return 2
 }
 
 // Threads returns how many of a process the play has work for, or zero for all. Once that changes, the Cast should
