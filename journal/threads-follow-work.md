@@ -22,7 +22,7 @@ Fourteen lotteries were also begun on a wrong guess and begun again, which is a 
 
 A part costs about five units of work for each page and site, and this play has 56. So a thread must have 20, and 256 for each round (`play/threads.go`). One number then sets the parts, the slack, the team and how long its helpers stay.
 
-- A play begins with a thread for each 8,192 resolvers. From the third lottery on it takes a quarter of that, since those go abreast.
+- A play began with a thread for each 8,192 resolvers. From the third lottery on it took a quarter of that, since those go abreast. [A second attempt](#thriftier-threads) gave each thread more.
 - If it then finds work for four times as many, for long enough to pay for a cast, its troupes are dismissed and cast again. That is the path of a lost troupe, so it needs no proof of its own.
 - A window holds only as many blocks as a round is worth.
 
@@ -56,6 +56,19 @@ Small plays with much work are cast again, and wait no longer. These are single 
 |---|--:|--:|--:|--:|--:|
 | Seconds | 2.0, 1.9 | 2.8, 2.7 | 2.5, 2.1 | 5.1, 4.4 | 5.7, 4.6 |
 | Core-seconds | 12, 12 | 27, 15 | **16, 23** | 58, 38 | 42, 38 |
+
+## Thriftier threads
+
+Each thread of the first two lotteries now needs twice the work, and of the later ones one and a half times. 697c6c02 took turns with that change alone on 32 idle cores.
+
+| Every run | Seconds, before | After | Core-seconds, before | After |
+|---|--:|--:|--:|--:|
+| **A hundredth at 2%** | 6.6, 5.3, 5.8 | 6.1, 5.4, 5.8 | 50, 40, 43 | 39, 36, 36 |
+| A tenth at 2% | 6.1, 5.0, 5.8 | 5.8, 5.4, 5.2 | 74, 70, 69 | 63, 60, 59 |
+| A hundredth of `starved-spill` | 2.4, 2.8, 2.7 | **3.0, 3.1, 3.0** | 25, 18, 21 | 18, 18, 20 |
+| A twentieth of `echoing-storm` | 4.0, 3.7, 3.7 | 3.8, 3.7, 3.9 | 48, 46, 49 | 44, 47, 50 |
+
+It was kept, although a small play with much work waits a tenth longer.
 
 ## Each change by itself
 
@@ -91,7 +104,6 @@ Answers are now sorted by stripe first. That leaves the conductor 400,000 lists 
 ## What is left
 
 - **The cast of a one-core troupe** takes 130 to 270 ms for 32,000 resolvers, and has [no function to speak of](instructions-of-a-life.md). It was not changed.
-- **Twice the work for each thread of the first two lotteries** took a tenth of `halvard` from 2.9 s to 2.5 in one run. It was not timed on other inputs, and is not in the tree.
 - **A site's blocks are built on one thread.** That is 0.33 s of `halvard`'s play on eight ideal cores, three quarters of it beside an exchange.
 - **`remedy` on a small population** is no longer held up by its plays, which are a ninth of it. The check of luck is a third: each hastened replay has a profile of its own, so the whole resolver plays each start.
 
