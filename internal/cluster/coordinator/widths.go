@@ -8,28 +8,19 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// Each further troupe adds to what the conductor must take in, and each exchange waits for the slowest. So a play gets
-// usualThreads, and more only if each would have over mostPerThread shards, or if the quickest part of the cluster has
-// more. See journal/who-conducts.md.
-const usualThreads, mostPerThread, fewestPerThread, quickestOneIn = 64, 16, 8, 4
+// Each further troupe adds to what the coordinators must take in, and each exchange waits for the slowest. So a play
+// gets usualThreads, and more only if each would have over mostPerThread shards. See journal/small-machines.md.
+const usualThreads, mostPerThread = 64, 16
 
-// usefulThreads returns the most that make a play quicker. The lock is held.
-func (c *Coordinator) usefulThreads(shards int) int {
-	threads := 0
-	for _, worker := range c.liveWorkers {
-		if !worker.Crowded { // Those share their cores.
-			threads += worker.Threads
-		}
-	}
-	return min(shards, max(usualThreads, shards/mostPerThread, min(threads/quickestOneIn, shards/fewestPerThread)))
-}
+// usefulThreads returns the most that make a play quicker.
+func usefulThreads(shards int) int { return min(shards, max(usualThreads, shards/mostPerThread)) }
 
 // abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side as
 // soon as each has a few threads. The others get only what the records' play leaves.
 func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	width, useful := c.machine.Width(order.Claim.Run), c.usefulThreads(shards)
+	width, useful := c.machine.Width(order.Claim.Run), usefulThreads(shards)
 	plays := 1 + (width-useful)/(useful/4+1)
 	if sure {
 		plays = width / (useful/20 + 1)
@@ -44,7 +35,7 @@ func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 
 // threadsWanted is called with the lock held.
 func (c *Coordinator) threadsWanted(p *ledPlay, theft theft) int {
-	useful := c.usefulThreads(p.shards)
+	useful := usefulThreads(p.shards)
 	if p.failures > 0 {
 		return useful << min(2*p.failures, 20)
 	}

@@ -12,12 +12,8 @@ import (
 // With threads to spare they are played and judged sooner, on a guess. Only what turns out to be right is used, and in
 // order. So it does not matter how many were under way at once.
 
-const (
-	// mostEarly is how many a thin margin calls for at least.
-	mostEarly = 3
-	// ample is the Abreast at which the first of those has as many threads as the records' play, and the others half.
-	ample = 9
-)
+// mostEarly is how many a thin margin calls for at least.
+const mostEarly = 3
 
 // A guess is a further lottery that is being played.
 type guess struct {
@@ -85,12 +81,12 @@ func (c *confirmation) lookAhead() {
 		wanted = slices.MaxFunc(c.trials, func(a, b *trial) int { return a.wanted - b.wanted }).wanted
 		wanted = min(wanted, next+max(c.abreast(true), len(c.guesses.latest)))
 	}
-	early, isAmple := c.early(), c.hasIdle(ample)
+	early := c.early()
 	for number := next; number < max(wanted, early+1); number++ {
 		calmUntil, isSure := c.likelyCalm(number)
 		switch last := c.guesses.latest[number]; {
-		case !isSure && !isAmple:
-		case number < wanted && (number == next || number > early || !isAmple):
+		case !isSure:
+		case number < wanted:
 			if p := c.order(number, calmUntil); number == next || p.phases() > c.FirstPhase {
 				c.begin(p).wanted = true
 			}
@@ -116,8 +112,6 @@ func (c *confirmation) early() int {
 			return min(mostEarly, c.abreast(true))
 		}
 		return min(mostEarly, idle)
-	case s.Played == nil && slices.Min(s.Census.OverFrom) != keyset.Never && c.hasIdle(ample):
-		return mostEarly
 	case slices.Contains(s.Census.Doubtful, true): // That with the most load is then nearly sure, and the longest.
 		return min(1, idle)
 	}
