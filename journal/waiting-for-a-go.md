@@ -29,7 +29,7 @@ Each guess is used only if it turns out to have had the very same inputs, so no 
 | The check of luck goes on beside the lotteries. A further lottery changes no margin, so its claims are known from the records. | 1.1 s off the chain on 96 workers |
 | The closer looks go on beside the rest of their play, which is held as a play of its own. | 0.6 s off the chain there |
 | A lottery is judged once it has dropped nothing for a TTL, as if that were all. | 0.7 s there: the play's last 25 exchanges |
-| Lotteries 2 and 3 begin with the records' play if each can have half a crew, and are judged unasked. | It takes 200 workers. Not timed. |
+| Lotteries 2 and 3 begin with the records' play if each can have half a crew, and are judged unasked. | [It gained nothing at full size](small-machines.md#attempts-at-full-size), and is gone. fceacba8 has it. |
 | The play with the most load gets the widest crew. | It had had 32 of 96 workers, and taken 18 s. |
 | The records' round also tallies by home, and a lottery simulates only those whom a drop can reach. | Judging lotteries 2 and 3: 21 processor seconds to 11.5. The records' round costs no more. |
 | Later lotteries wait for the first drop under the most load. They had guessed it, and all 14 were begun twice. | At scale 0.01: 104, 109 and 113 processor seconds to 81, 82 and 107 |

@@ -54,7 +54,7 @@ With all this, and the rest of the work on rounds and sums, `halvard` took 3.2 t
 | Seconds until the median troupe, on the steady podium | 1.9 | 1.4 | 1.2 | 1.4 |
 | Until the last | 3.9 | 4.4 | 3.7 | 4.2 |
 
-Those are single runs of one seed. 96 had to hire every bad machine. On one machine, 128 troupes told 6% more points than 64 and computed 0.44 s each, for 0.69. So a crew is the quickest quarter of a cluster, but has at least 64 threads and gives each at least 16,000 resolvers. Beyond that, asking more workers should cost what it saves.
+Those are single runs of one seed. 96 had to hire every bad machine. On one machine, 128 troupes told 6% more points than 64 and computed 0.44 s each, for 0.69. So a crew is the quickest quarter of a cluster, but has at least 64 threads and gives each at least 16,000 resolvers. Beyond that, asking more workers should cost what it saves. [At full size the wider crews were slower](small-machines.md#attempts-at-full-size), so a crew has 64 threads again. fceacba8 has the wider ones.
 
 A `go` waited for the lottery with the most load, which had 32 workers beside the records' 64 and twice their work. Now they have half each there, and on 480 threads it has 180. It also shares no worker with them.
 

@@ -118,7 +118,7 @@ func (c *confirmation) early() int {
 	return 0
 }
 
-// likelyCalm returns calmUntil for a lottery, and whether that is more than a hope.
+// likelyCalm returns calmUntil for a lottery, if that is known yet.
 func (c *confirmation) likelyCalm(number int) (_ int64, isSure bool) {
 	switch {
 	case number == 1, !slices.Contains(c.solved.Census.Doubtful, true):
@@ -128,7 +128,7 @@ func (c *confirmation) likelyCalm(number int) (_ int64, isSure bool) {
 	case c.guesses.firstDrop != keyset.Never:
 		return c.guesses.firstDrop, true
 	}
-	return slices.Min(c.solved.Census.ShortFrom), false
+	return 0, false
 }
 
 // next returns the next lottery, played and judged.
