@@ -23,15 +23,18 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - [A coordinator that conducts](who-conducts.md) is judged by its threads and its stolen time, so one that is slow for another reason is not noticed. The leader is chosen without regard to either.
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
-- Troupes on other workers than the conductor's [do not play ahead](wait-of-the-play.md) between exchanges, and they would gain most. `twenty-million` in 10 GB peaks within 30 MiB of the guard.
+- [On small machines](small-machines.md#what-stands-in-the-way) a rehearsal is four times its limit, and losing the leader can add over 3 s to a `go`. Spares and the shared adding up of a census show no gain in calm runs. A call that the fault rig repeated by mistake crashed a coordinator, which was not traced.
+- No test fails without the guard `Reached == frontier` in `play.round`, or with a bug planted in how tallies by home treat wrong clocks.
+- `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md). Three threads did not repeat that. `expired-copies` takes 1.4 times as long, since each resolver lists the expiries for itself.
 - The check of luck makes an update of one row [cost about three times what it did](asking-again.md). Its rolls could be revised for the changed rows.
 - [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
-- [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts, and the census is added up on the coordinator.
+- [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts.
 - [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower. So is one whose site was [short long before the start](overload-in-the-past.md).
 
 **The gate**
 
+- [A jump within the limit](bugs/looks-elsewhere-lifted-departures.md) is lifted by captures of its own site, even if its source is silent. Two sites under one subfolder count as one, if only one was captured at the time.
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.

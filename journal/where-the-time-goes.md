@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is 42831560. [The table for model 8](small-machines.md#where-the-time-goes) follows from the work that it called for.
+
 ## The questions
 
 One machine cannot show what a slow machine, a real network or a thousand links cost, so these need many.

@@ -74,8 +74,15 @@ func TestNoReplicaStartsEmptyAfterAKilledRestore(t *testing.T) {
 	isBegun := func(size int64) bool { return size > 64<<10 }
 	for _, replica := range replicas {
 		restore, folder := slices.Concat([]string{"restore", backup}, replica.Flags()), filepath.Join(s.dir, replica.Name)
+		mark := filepath.Join(s.dir, "site", "members", replica.Name, "founded")
+		marked, missing := os.ReadFile(mark)
 		await(t, "a kill before the restore's end", func() bool {
+			// A restore that has escaped the kill is undone in the member's folder too.
 			check(t, os.RemoveAll(folder))
+			check(t, os.RemoveAll(mark))
+			if missing == nil {
+				check(t, os.WriteFile(mark, marked, 0o600))
+			}
 			startProcess(s.ctx, t, s.binary, restore...).killWhen(func() bool {
 				return slices.ContainsFunc(slices.Collect(maps.Values(filesIn(folder))), isBegun)
 			})
