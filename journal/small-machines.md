@@ -8,7 +8,7 @@ One machine cannot show what a one-core worker, a tunnel or a stalling host cost
 2. **On the same,** as the changes arrive: what does each gain, and do spare troupes beat the simpler design?
 3. **At full size,** once: are the targets met, where does the time go then, and what does losing the leader and a tenth of the workers add?
 
-**A thousand machines were refused again, and 500 was the most on offer.** So the full size is 491 workers of one core and 4 GiB, five coordinators and a client of eight cores, and three replicas of two. Traffic went through tunnels on those same cores. On three of its coordinators the host stole from half as much to twice as much time as they used. All nodes logged at the debug level. Five clusters of 96 workers cost 96 core-hours, and the full size 410, of which about 150 were lost to a slow copy of the programs and a wrong script.
+**A thousand machines were refused again, and 500 was the most on offer.** So the full size is 491 workers of one core and 4 GiB, five coordinators and a client of eight cores, and three replicas of two. Traffic went through tunnels on those same cores. On three of its coordinators the host stole 0.8 to 1.8 times as much time as they used. All nodes logged at the debug level. Five clusters of 96 workers cost 97 core-hours, and the full size 410, of which about 150 were lost to a slow copy of the programs and a wrong script.
 
 ## The targets
 
@@ -43,7 +43,7 @@ The targets for inventories came from 19 to 43 s and 8 to 12 s. Neither release 
 
 This is the middle one of three runs of `halvard` with the final crews, as `bench/where` shows it.
 
-**It took 4.4 s, and the limit is about 1.0.** That is its 100 core-seconds spread over 531 cores (0.2), 67 exchanges that depend on each other at the 5.5 ms of a plain TCP fan-out to 64 of these workers (0.4), 27 MB into the conductor (0.15), and three rounds, a claim and a seal (0.1 to 0.2). With only 64 troupes their own computing is 0.9 s more.
+**It took 4.4 s, and the limit is about 1.0.** That is its 100 core-seconds spread over 531 cores (0.2), 67 exchanges that depend on each other at the 5.5 ms of a plain TCP fan-out to 64 such workers (0.4), 27 MB into the conductor (0.15), and three rounds, a claim and a seal (0.1 to 0.2). With only 64 troupes their own computing is 0.9 s more.
 
 | Phase | Took, s | Machines | Half had finished | 90% | The last | Computing | Kernel and network | Disk | Stolen by the host | Waiting, and for what | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
