@@ -24,7 +24,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - [On small machines](small-machines.md#what-stands-in-the-way) a rehearsal is four times its limit, and losing the leader can add over 3 s to a `go`. Spares and the shared adding up of a census show no gain in calm runs. A call that the fault rig repeated by mistake crashed a coordinator, which was not traced.
-- No test fails without the guard `Reached == frontier` in `play.round`, or with a bug planted in how tallies by home treat wrong clocks.
+- `TestATroupeWithASpareIsNotCastAgain` now needs only one spare to be cast, and could miss a recast under the same seat. No test fails without the guard `Reached == frontier` in `play.round`, or with a bug planted in how tallies by home treat wrong clocks.
 - `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md). Three threads did not repeat that. `expired-copies` takes 1.4 times as long, since each resolver lists the expiries for itself.
 - The check of luck makes an update of one row [cost about three times what it did](asking-again.md). Its rolls could be revised for the changed rows.
