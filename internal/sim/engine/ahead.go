@@ -57,13 +57,13 @@ func (c *confirmation) change(change func()) {
 	}
 }
 
-// hasIdle reports whether so many plays could go on at no cost to the wait. A small run is spared such waste: it is
+// hasIdle reports whether a second play could go on at no cost to the wait. A small run is spared such waste: it is
 // over in a moment, and searches hold very many.
-func (r *Rehearsal) hasIdle(plays int) bool { return r.Job.isLarge() && r.abreast(false) >= plays }
+func (r *Rehearsal) hasIdle() bool { return r.Job.isLarge() && r.abreast(false) > 1 }
 
 // countStakesEarly does so beside the records' play, and returns what waits for that. An error comes again later.
 func (c *confirmation) countStakesEarly() (wait func()) {
-	if c.Job.plan.Limits == nil || !c.hasIdle(2) {
+	if c.Job.plan.Limits == nil || !c.hasIdle() {
 		return func() {}
 	}
 	counting := launch(c.guesses.life, c.guesses.group, c.largestStakes)
@@ -108,7 +108,7 @@ func (c *confirmation) early() int {
 	case c.Job.plan.Limits == nil, slices.Min(s.Census.MostFrom) == keyset.Never:
 		return 0
 	case slices.ContainsFunc(s.Played, (*playedPhase).dropped):
-		if c.hasIdle(2) { // The records' play has left its threads, but the memory may not hold more.
+		if c.hasIdle() { // The records' play has left its threads, but the memory may not hold more.
 			return min(mostEarly, c.abreast(true))
 		}
 		return min(mostEarly, idle)

@@ -28,7 +28,7 @@ func (c *confirmation) judgeAhead(g *guess) {
 	phases, isOver := min(p.phases(), c.trials[len(c.trials)-1].phase+1), p.finished() == p.phases()
 	switch {
 	case isOver && g.wanted:
-	case !c.hasIdle(2), p.finished() < phases && !p.Settled:
+	case !c.hasIdle(), p.finished() < phases && !p.Settled:
 		return
 	}
 	c.judge(p.Lottery, c.Job.playedOut(p, phases))

@@ -38,7 +38,7 @@ var errNotCleared = errors.New("a closer look has left the opening short")
 
 // holdFurther is hold for a further lottery.
 func (r *Rehearsal) holdFurther(ctx context.Context, p *Play, watch func(context.Context, *Play)) (*Play, error) {
-	if phases := p.opening(); phases > 0 && r.hasIdle(2) {
+	if phases := p.opening(); phases > 0 && r.hasIdle() {
 		if whole, err := r.holdBesideOpening(ctx, p, phases, watch); !errors.Is(err, errNotCleared) {
 			return whole, err
 		}
