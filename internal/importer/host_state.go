@@ -209,7 +209,8 @@ func (s *stateReading) stuck(copied time.Time) string {
 	switch {
 	case !saved.IsZero() && saved.Before(recently):
 		return "its state has not been written for " + over + " (if the copy is that old, use --observed)"
-	case !saved.IsZero() && copied.Sub(saved) > patience/2 && s.lastMomentOf(copied).Sub(saved) > patience:
+	case !saved.IsZero() && s.isBehind(copied) && copied.Sub(saved) > patience/2 &&
+		s.lastMomentOf(copied).Sub(saved) > patience:
 		return "it had let one probe pass when the day of its copy began (give --observed the hour)"
 	case !s.LastSuccess.IsZero() && s.LastSuccess.Before(succeededSince):
 		return "none of its probes has succeeded for " + over
@@ -234,6 +235,11 @@ func (s *stateReading) stuck(copied time.Time) string {
 		}
 	}
 	return ""
+}
+
+// isBehind reports whether it lacks a key that is published at a date, or keeps one that is not.
+func (s *stateReading) isBehind(date time.Time) bool {
+	return s.Plan == nil || !slices.Equal(slices.Sorted(maps.Keys(s.trusted)), s.publishedAt(date))
 }
 
 // verifiesFrom reports whether a key that it trusts signed at two dates. Without a plan, it is taken to.

@@ -267,19 +267,22 @@ func TestASlowClockCorrectsAHoldDownThatHasEnded(t *testing.T) {
 
 // A stock Unbound probes every 12 hours, and each is copied at some time of day 20.
 func TestADateWithoutAnHourHidesNoSilence(t *testing.T) {
-	const midnight = 20 - 1.0/24
-	isOpaque := func(silent float64) bool {
-		row := importArchive(t, unboundCopy(midnight-silent, midnight-silent, 2, 0, 10),
-			func(o *importer.InventoryOptions) { o.Observed = onDay(20).Add(-time.Hour) })["a"]
+	const midnight, pending, valid = 5 - 1.0/24, 1, 2
+	isOpaque := func(silent float64, state int) bool {
+		row := importArchive(t, unboundCopy(midnight-silent, midnight-silent, state, 9, -10),
+			func(o *importer.InventoryOptions) { o.Observed = onDay(5).Add(-time.Hour) })["a"]
 		return row["updates"] == "opaque"
 	}
-	if !isOpaque(0.98) || !isOpaque(0.52) || isOpaque(-0.1) {
-		t.Error("only one that has let a probe pass by midnight is to be opaque")
+	if !isOpaque(0.98, pending) || !isOpaque(0.52, pending) || isOpaque(-0.1, pending) {
+		t.Error("one that lacks a key is to be opaque just if it has let a probe pass by midnight")
+	}
+	if !isOpaque(1.02, valid) || isOpaque(0.98, valid) {
+		t.Error("one that has the root's keys is to be opaque just if it has let two pass")
 	}
 	t.Run("silent since the evening before", func(t *testing.T) {
 		var wrong error
 		believed := errors.New("it is believed")
-		if !isOpaque(0.4) {
+		if !isOpaque(0.4, pending) {
 			wrong = believed
 		}
 		known.Issue(t, wrong, believed)

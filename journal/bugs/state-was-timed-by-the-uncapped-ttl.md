@@ -14,4 +14,8 @@
 
 **A later fix.** `patience` also used the plan's TTL, so an Unbound that was silent, and not failing, was believed for 48 hours where its timers allow 24. It now goes by the cap, for a program whose probes do. `TestTheDateOfTheCopyDecidesWhoIsStuck` had held an Unbound that was silent for at least 34 hours to be healthy. That has let two probes pass, so the case now demands `opaque`, and one of 10 hours stands beside it. The tests are `TestAnUnboundThatIsSilentFor46HoursMayBeStuck` and the seeded `TestAnUnboundMayBeStuckAfterTwoOfItsOwnIntervals`. An `--observed` that is a day too late can now make a sound Unbound opaque.
 
-**A date without an hour.** A tester showed that it was taken at its first second, so 46 silent hours passed. Its last second was tried: that made the guide's own sound Unbound opaque, as it would any that is copied before its first probe of the day. Now a host may be stuck if it had surely let one probe pass at midnight, and may have let two by the day's end. No sound host meets that. **Still open:** an Unbound that stopped in the 12 hours before midnight has the files of a sound one that is copied early, so up to 36 silent hours pass. That case of `TestADateWithoutAnHourHidesNoSilence` is expected to fail.
+**A date without an hour.** A tester showed that it was taken at its first second, so 46 silent hours passed. Its last second was tried: that made the guide's own sound Unbound opaque, as it would any that is copied before its first probe of the day. Now a host may be stuck if it had surely let one probe pass at midnight, and may have let two by the day's end. No sound host meets that.
+
+That rule also caught the healthy twins of the cases `opnsense-python-module` and `policy-zone-hides-root-keys`. Their last probe is 24 hours before the day of the copy, and that of the tester's host 23.5 hours, so no limit on the silence parts them. What does is that the twins have just the root's keys, and the tester's host lacks one. So the worst moment now counts only for a resolver that lacks a key or keeps an old one. Any other has two intervals before the day. The twins' files are no real ones: a running Unbound writes its state at most 12 hours apart.
+
+**Still open.** An Unbound that lacks a key and stopped in the 12 hours before midnight has the very files of a sound one that is copied early. That case of `TestADateWithoutAnHourHidesNoSilence` is expected to fail. One that has the root's keys is believed for 24 hours before midnight, as the twins must be. Only an hour can tell them apart, or the next copy.
