@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -317,7 +318,7 @@ var bugs = []bug{
 	{
 		name: "keep the approval of a revoked key", file: "journal/revocation.go",
 		from: `l.voidApprovalsBy(fresh, c)`, to: "",
-		unit: "NeedsOtherOperators", caughtAs: "shuts-out|rotates",
+		unit: "NeedsOtherOperators", caughtAs: "shuts-out",
 	},
 	{
 		name: "keep an approval across a recovery", file: "journal/recovery.go",
@@ -427,7 +428,6 @@ func TestEachBugIsCaught(t *testing.T) {
 	if !*sabotage {
 		t.Skip("this recompiles the product for each bug; run it with -sabotage")
 	}
-	violation := regexp.MustCompile(`(seed \d+ at|violation:) .*`)
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
@@ -443,14 +443,17 @@ func TestEachBugIsCaught(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go",
 				append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
-			found := violation.Find(output)
+			complaint := `(seed \d+ at|violation:) `
 			if b.unit != "" {
-				found = regexp.MustCompile(`_test\.go:\d+: .*`).Find(output)
+				complaint = `_test\.go:\d+: `
 			}
-			if !regexp.MustCompile(b.caughtAs).Match(found) {
+			// A bug can cause several complaints, in any order.
+			complaints := regexp.MustCompile(complaint+".*").FindAll(output, -1)
+			at := slices.IndexFunc(complaints, regexp.MustCompile(b.caughtAs).Match)
+			if at < 0 {
 				t.Fatalf("want a violation like %q, got:\n%s", b.caughtAs, output)
 			}
-			t.Logf("%s", found)
+			t.Logf("%s", complaints[at])
 		})
 	}
 }
