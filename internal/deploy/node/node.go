@@ -103,7 +103,7 @@ type frame struct {
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
 func Run(ctx context.Context, cfg Config) error {
-	cfg.Log = cfg.Log.With("node", cfg.Name)
+	cfg.Log = withFewRepeats(cfg.Log.With("node", cfg.Name))
 	cfg.remember()
 	var early *port
 	if cfg.mayFoundAlone() {
