@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"time"
 
@@ -58,6 +60,9 @@ func (c *Coordinator) serve(ctx context.Context, l *link.Link, peer bool) {
 	hello, err := l.Receive()
 	mute.Stop()
 	if err != nil || hello.Status == nil {
+		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			c.log.Warn("a node has connected, but did not say who it is", "error", err)
+		}
 		return
 	}
 	m := &member{link: l, peer: peer}

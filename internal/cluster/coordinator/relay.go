@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -27,6 +26,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		Patience: link.DeadTicks,
 		Choosy:   true,
 	}
+	var backoff link.Backoff
 	for {
 		l, _, err := c.config.Dial.Reach(ctx, []string{address}, 0, func(err error) {
 			c.log.Warn("cannot reach a peer; still trying", "address", address, "error", err)
@@ -36,12 +36,9 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 		}
 		l.AnswerCalls(c.answerPeer)
 		l.Send(link.Message{Status: c.status()})
+		began := time.Now()
 		err = attendant.Attend(ctx, l)
-		pause := journalPause
-		if errors.Is(err, link.ErrMismatch) {
-			pause = link.AwaitUpgrade
-		}
-		if parallel.Sleep(ctx, pause) {
+		if backoff.Await(ctx, time.Since(began), 1) && ctx.Err() == nil {
 			c.log.Warn("lost a peer", "address", address, "error", err)
 		}
 	}

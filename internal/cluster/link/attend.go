@@ -29,9 +29,6 @@ var ErrSilent = errors.New("the coordinator has fallen silent")
 // ErrMismatch ends a link to a coordinator that this release cannot work with.
 var ErrMismatch = errors.New("the coordinator is of another release")
 
-// AwaitUpgrade is the pause before trying such a coordinator again.
-const AwaitUpgrade = time.Second
-
 func (m Message) checkHello() error {
 	if m.Hello == nil {
 		return fmt.Errorf("%w: it does not name its model", ErrMismatch)

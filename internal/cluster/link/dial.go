@@ -14,7 +14,29 @@ const (
 	lastDialTimeout  = 8 * time.Second
 	firstRedialPause = 10 * time.Millisecond
 	lastRedialPause  = 320 * time.Millisecond
+	shortestLink     = 100 * time.Millisecond
+	mostDoublings    = 4
 )
+
+// Settled is how long a link must last to show that its coordinator was well.
+const Settled = 3 * time.Second
+
+// A Backoff keeps a node whose links end at once from dialling in a tight loop, whatever ends them.
+type Backoff struct{ short int }
+
+// Await waits before the next dial to one of so many coordinators, and reports false if ctx ends first. Once
+// all of them have ended a link at once, it waits twice as long as the last time.
+func (b *Backoff) Await(ctx context.Context, lasted time.Duration, coordinators int) bool {
+	b.short++
+	if lasted >= Settled {
+		b.short = 0
+	}
+	least := shortestLink
+	if b.short%coordinators == 0 {
+		least <<= min(b.short/coordinators, mostDoublings)
+	}
+	return parallel.Sleep(ctx, least-lasted)
+}
 
 // Open connects to one address.
 func (dial Dialer) Open(ctx context.Context, address string, timeout time.Duration) (*Link, error) {

@@ -6,9 +6,7 @@
 package link
 
 import (
-	"bufio"
 	"context"
-	"encoding/gob"
 	"errors"
 	"io"
 	"sync"
@@ -28,6 +26,7 @@ type Link struct {
 	in, out  *queue
 	heard    *atomic.Bool
 	received atomic.Int64
+	decoding atomic.Bool
 	closed   context.Context
 	close    context.CancelCauseFunc
 	calls    calls
@@ -53,16 +52,6 @@ func Pipe() (*Link, *Link) {
 	return end(up, down), end(down, up)
 }
 
-// Over returns a link that owns a byte stream.
-func Over(stream io.ReadWriteCloser) *Link {
-	l := newLink(newQueue(), newQueue(), new(atomic.Bool))
-	l.closed, l.close = context.WithCancelCause(context.Background())
-	context.AfterFunc(l.closed, func() { _ = stream.Close() })
-	go func() { l.close(l.read(stream)) }()
-	go func() { l.close(l.write(stream)) }()
-	return l
-}
-
 // Send never waits for the other end, so a frozen peer holds nobody up. A closed link drops the message.
 func (l *Link) Send(m Message) {
 	if l.closed.Err() == nil {
@@ -79,54 +68,15 @@ func (l *Link) Receive() (Message, error) {
 	}
 }
 
-// Heard reports whether anything has arrived since the last call, even part of a large message.
-func (l *Link) Heard() bool { return l.heard.Swap(false) }
+// Heard reports whether anything has arrived since the last call, even part of a large message. While this end is
+// busy with what has arrived, it is not listening, and so finds no silence.
+func (l *Link) Heard() bool { return l.heard.Swap(false) || l.decoding.Load() }
 
 // Received counts the bytes that have arrived. A Pipe has none.
 func (l *Link) Received() int64 { return l.received.Load() }
 
 // Close ends the link. Messages not yet sent are lost.
 func (l *Link) Close() { l.close(ErrClosed) }
-
-func (l *Link) read(stream io.Reader) error {
-	decoder := gob.NewDecoder(noticingReader{stream, l})
-	for {
-		var m Message
-		if err := decoder.Decode(&m); err != nil {
-			return err
-		}
-		l.in.push(m)
-	}
-}
-
-func (l *Link) write(stream io.Writer) error {
-	buffer := bufio.NewWriterSize(stream, 16<<10)
-	encoder := gob.NewEncoder(buffer)
-	for {
-		m, err := l.out.pop(l.closed)
-		if err != nil {
-			return err
-		}
-		for more := true; more && err == nil; m, more = l.out.take() {
-			err = encoder.Encode(&m)
-		}
-		if err := errors.Join(err, buffer.Flush()); err != nil {
-			return err
-		}
-	}
-}
-
-type noticingReader struct {
-	io.Reader
-	link *Link
-}
-
-func (r noticingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.link.received.Add(int64(n))
-	r.link.heard.Store(true)
-	return n, err
-}
 
 // A queue has no bound of its own: a link that stops draining is soon closed for its silence.
 type queue struct {

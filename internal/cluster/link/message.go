@@ -13,8 +13,8 @@ import (
 )
 
 // Protocol is the version of these messages. It must rise with any change that an earlier
-// release would misread, since gob drops unknown fields silently. Node keeps its fields.
-const Protocol = 4
+// release would misread, since gob drops unknown fields silently.
+const Protocol = 5
 
 // Message has one field set, except for heartbeats: Status and Begun going up, Rest, Crowded and Stranded
 // going down.

@@ -18,12 +18,8 @@ import (
 const (
 	// homesick is how often a worker that had to move, or whose coordinator is stranded, looks for a better one.
 	homesick = 5 * time.Second
-	// settled is how long a stay must last to show that its coordinator was well.
-	settled = 3 * time.Second
 	// restless is how long a stranded coordinator is given to find the journal that another has. It outlasts a rest.
 	restless = 1500 * time.Millisecond
-	// shortestStay keeps a worker that is turned away from redialling in a tight loop.
-	shortestStay = 100 * time.Millisecond
 )
 
 // Run serves the coordinators at these addresses, one at a time, until ctx ends.
@@ -38,8 +34,8 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
-	next, mismatches := 0, 0
-	patience := dispatch.Silence
+	next, patience := 0, dispatch.Silence
+	var backoff link.Backoff
 	for {
 		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
 			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
@@ -50,18 +46,12 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 		began := time.Now()
 		next, err = w.stay(ctx, l, addresses, at, dial, patience)
 		// One coordinator after another falling silent means that they are busy, not dead.
-		if errors.Is(err, link.ErrSilent) && time.Since(began) < settled {
+		if errors.Is(err, link.ErrSilent) && time.Since(began) < link.Settled {
 			patience = min(2*patience, link.DeadTicks)
 		} else {
 			patience = dispatch.Silence
 		}
-		mismatches++
-		if !errors.Is(err, link.ErrMismatch) {
-			mismatches = 0
-			parallel.Sleep(ctx, shortestStay-time.Since(began))
-		} else if mismatches%len(addresses) == 0 {
-			parallel.Sleep(ctx, link.AwaitUpgrade)
-		}
+		backoff.Await(ctx, time.Since(began), len(addresses))
 	}
 }
 
