@@ -19,7 +19,7 @@ import (
 
 const (
 	relayPath = statementsPath + "/for-workers"
-	// relayWithin is as long as a worker waits.
+	// relayWithin is as long as a worker waits, if all are near.
 	relayWithin = 5 * time.Second
 )
 
@@ -80,9 +80,9 @@ func (r *relay) present(p *petition) {
 	r.next = nil
 	r.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(context.Background(), relayWithin)
-	defer cancel()
 	all, path := r.replicas.addresses(), statementsPath+nonceQuery(p.nonce())
+	ctx, cancel := wire.Within(context.Background(), relayWithin, func() time.Duration { return wire.Afar(all...) })
+	defer cancel()
 	p.Signed, p.err = get[[]string](ctx, r.replicas, path)
 	if p.err == nil && len(p.Signed) <= len(all)/2 {
 		p.Signed = append(p.Signed, slices.Concat(gather[[]string](ctx, r.replicas.client, all, path, len(all))...)...)

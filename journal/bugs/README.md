@@ -47,6 +47,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [anchor-files-were-read-too-kindly](anchor-files-were-read-too-kindly.md) | Anchor files were read more kindly than their programs read them |
 | [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
 | [another-log-answered-for-a-posted-finding](another-log-answered-for-a-posted-finding.md) | Another log of its day answered for a posted finding |
+| [another-release-could-not-be-decoded](another-release-could-not-be-decoded.md) | A node of another release could not be decoded |
 | [any-reason-cleared-the-losses](any-reason-cleared-the-losses.md) | Any reason cleared the count of dropped resolvers |
 | [any-setting-excused-missed-probes](any-setting-excused-missed-probes.md) | Any change of a setting excused missed probes |
 | [api-dropped-a-repeated-field](api-dropped-a-repeated-field.md) | The API dropped a field that was given twice |
@@ -150,6 +151,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [diff-took-doubt-for-repair](diff-took-doubt-for-repair.md) | `diff` called a resolver repaired when it had only become unknown |
 | [digest-of-another-type-was-trusted](digest-of-another-type-was-trusted.md) | An anchor was trusted by its tag when its digest could not be compared |
 | [distant-replicas-lose-their-leader](distant-replicas-lose-their-leader.md) | Distant replicas kept forgetting their leader |
+| [distant-worker-never-joined](distant-worker-never-joined.md) | A distant worker never joined |
 | [dnsmasq-cache-handed-on-its-copy](dnsmasq-cache-handed-on-its-copy.md) | A dnsmasq cache handed on its own copy of the key set |
 | [dnsmasq-ignored-a-smaller-buffer](dnsmasq-ignored-a-smaller-buffer.md) | A dnsmasq ignored a smaller buffer |
 | [dnsmasq-would-not-start](dnsmasq-would-not-start.md) | A dnsmasq that would not start validated |
@@ -295,9 +297,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lane-that-was-out-was-saturated](lane-that-was-out-was-saturated.md) | A lane that was out of service counted as saturated |
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-record-stopped-catching-up](large-record-stopped-catching-up.md) | A field without a bound made a record that no replica could pull |
+| [large-result-passed-for-silence](large-result-passed-for-silence.md) | A large result passed for silence |
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |
 | [larger-replies-made-a-cache-opaque](larger-replies-made-a-cache-opaque.md) | Larger replies made a captured cache opaque in the past |
 | [last-zsk-change-was-not-met](last-zsk-change-was-not-met.md) | A plan ended before a larger ZSK had reached the caches |
+| [lasting-trouble-flooded-the-log](lasting-trouble-flooded-the-log.md) | A lasting trouble flooded the log |
 | [late-approval-of-a-correction-outlived-its-take-back](late-approval-of-a-correction-outlived-its-take-back.md) | A correction's late approval outlived its take-back |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
 | [late-finding-repeated-a-colleagues-note](late-finding-repeated-a-colleagues-note.md) | A late copy of a finding put a colleague's note into a second entry |
@@ -468,6 +472,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [planners-refusal-was-not-final](planners-refusal-was-not-final.md) | A planner's refusal did not settle their earlier copy |
 | [plans-end-changed-a-tolerance-of-expiry](plans-end-changed-a-tolerance-of-expiry.md) | A later end of the plan changed whether a drifting clock tolerates an expired set |
 | [plans-end-reached-back-through-a-drift](plans-end-reached-back-through-a-drift.md) | The plan's end reached earlier phases through a drifting clock |
+| [planted-bug-was-judged-by-its-first-complaint](planted-bug-was-judged-by-its-first-complaint.md) | A planted bug was judged by its first complaint |
 | [play-all-estimated-the-load](play-all-estimated-the-load.md) | `--play-all` reported an estimate of the load |
 | [play-all-gave-the-load-without-drops](play-all-gave-the-load-without-drops.md) | `--play-all` gave the load of a root that drops nothing |
 | [play-looked-at-a-settled-page](play-looked-at-a-settled-page.md) | The play looked at a page that it had settled |

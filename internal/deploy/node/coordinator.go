@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
@@ -70,6 +71,12 @@ func dialCoordinator(list *revocationList, jury *jury, path string) link.Dialer 
 	return func(ctx context.Context, address string) (io.ReadWriteCloser, error) {
 		stream, err := client.Upgrade(ctx, address, path, func(ctx context.Context) error {
 			jury.answered.Store(&address)
+			if deadline, set := ctx.Deadline(); set { // It was set before the distance was known.
+				var cancel context.CancelFunc
+				ctx, cancel = wire.Within(context.WithoutCancel(ctx), time.Until(deadline),
+					func() time.Duration { return wire.Afar(address) })
+				defer cancel()
+			}
 			return list.check(ctx)
 		})
 		if err != nil && fault.KindOf(err) == fault.Forbidden {

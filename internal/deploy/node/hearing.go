@@ -43,7 +43,9 @@ type hearing struct {
 
 // hear returns the keys that a quorum lists. If a majority refuses the asker, that is the error.
 func (j *jury) hear(ctx context.Context) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	ctx, cancel := wire.Within(ctx, settleWithin, func() time.Duration {
+		return wire.Afar(slices.Concat(j.listed(), j.relays())...)
+	})
 	defer cancel()
 	defer context.AfterFunc(j.open, cancel)()
 	defer context.AfterFunc(j.id.Term(), cancel)() // A refusal of the old key says nothing of the new.

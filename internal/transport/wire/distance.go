@@ -76,6 +76,15 @@ func Onward(replicas []string) (trip time.Duration) {
 // Slack is what their distance adds to a first call, which takes two round trips to connect.
 func Slack(replicas []string) time.Duration { return 3 * Onward(replicas) }
 
+// Afar is what distance adds to a first call that any of these passes on to others: it is met, and then meets them.
+func Afar(addresses ...string) (wait time.Duration) {
+	for _, address := range addresses {
+		d := DistanceTo(address)
+		wait = max(wait, 4*(d.Trip+max(d.Trip, d.Onward)))
+	}
+	return wait
+}
+
 // Within is context.WithTimeout for a wait that is set for a near network. Once that is over, it adds what more
 // returns, by when the first answers may have shown the distance. The context's cause then says that time ran out.
 func Within(ctx context.Context, near time.Duration, more func() time.Duration) (context.Context, context.CancelFunc) {
