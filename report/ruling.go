@@ -164,6 +164,16 @@ func (r Report) RulingFrom(phase int) Ruling {
 	return Together(rulings[min(phase, len(rulings)-1):])
 }
 
+// RulingFor returns that on a step's phase or, if the report has no such phase, RulingFrom.
+func (r Report) RulingFor(step string, from int) Ruling {
+	for _, ruling := range r.Rulings() {
+		if ruling.Step == step {
+			return ruling
+		}
+	}
+	return r.RulingFrom(from)
+}
+
 // RulingSoFar returns that on the phases that have begun.
 func (r Report) RulingSoFar() Ruling { return Together(r.Rulings()[:len(r.Phases)]) }
 

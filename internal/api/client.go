@@ -195,7 +195,7 @@ func (c *Client) Shares(ctx context.Context, name string) ([][]byte, error) {
 
 // Explain implements service.Service.
 func (c *Client) Explain(ctx context.Context, name, resolver string) (*engine.Story, error) {
-	return getRun[*engine.Story](ctx, c, name, "/explain?resolver="+url.QueryEscape(resolver))
+	return getRun[*engine.Story](ctx, c, name, "/replay?resolver="+url.QueryEscape(resolver))
 }
 
 // MissingBlobs implements service.Service.

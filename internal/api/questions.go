@@ -7,9 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
@@ -30,8 +28,9 @@ type Question struct {
 	Diff     *analysis.DiffQuery   `json:"diff,omitempty"`
 	Verdicts *export.Filter        `json:"verdicts,omitempty"`
 	Totals   *observe.Published    `json:"totals,omitempty"`
-	// Resolver names one to explain.
+	// Resolver names one to explain. Replay asks only for what service.Service.Explain returns.
 	Resolver string        `json:"resolver,omitempty"`
+	Replay   bool          `json:"replay,omitempty"`
 	Format   export.Format `json:"format"`
 }
 
@@ -63,7 +62,7 @@ func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
 	mount("owners", summaries, aboutOwners)
 	mount("diff/{other}", summaries, aboutChanges)
 	mount("verdicts", downloads, aboutVerdicts)
-	handle(mux, "GET /v1/runs/{run}/explain", wire.Allow(pki.People()...), explain(s, ask), "resolver")
+	mountStories(mux, s, ask)
 	mountTotals(mux, s, ask)
 }
 
@@ -89,7 +88,7 @@ func aboutVerdicts(r *http.Request, s service.Service) (Question, error) {
 	if err != nil {
 		return Question{}, err
 	}
-	chosen, err := records.Choose(r.Context(), s, run, cmp.Or(seed, strconv.FormatUint(run.Seed, 10)))
+	chosen, err := records.Choose(r.Context(), s, run, cmp.Or(seed, strconv.FormatUint(run.Seed, 10)), filter.Phase)
 	return Question{Runs: []records.Choice{chosen}, Verdicts: &filter, Format: format}, err
 }
 
@@ -97,7 +96,6 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 	q := readQuery(r)
 	asked := analysis.OwnersQuery{
 		Phase: q.text("phase"), Cause: q.text("cause"), Lasting: q.flag("lasting"), Examples: q.examples(),
-		Now: journal.DayOf(time.Now()),
 	}
 	seed := q.text("seed")
 	if err := q.err(); err != nil {
@@ -107,7 +105,7 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 	if err != nil {
 		return Question{}, err
 	}
-	chosen, err := records.Choose(r.Context(), s, run, seed)
+	chosen, err := asked.Choose(r.Context(), s, run, seed)
 	if err == nil {
 		chosen.Summary, err = chosen.SummaryIn(r.Context(), s)
 	}

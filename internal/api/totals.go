@@ -32,7 +32,7 @@ func mountTotals(mux *wire.Mux, s service.Service, ask Answerer) {
 		if err != nil {
 			return err
 		}
-		chosen, err := records.Choose(r.Context(), s, run, strconv.FormatUint(run.Seed, 10))
+		chosen, err := records.Choose(r.Context(), s, run, strconv.FormatUint(run.Seed, 10), "")
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,6 @@ import (
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -97,17 +96,10 @@ func (a *app) connect(ctx context.Context, use func(context.Context, service.Ser
 
 // withRecords is withService for a command that reads one run's records, on the seed that it picks.
 func (a *app) withRecords(
-	cmd *cobra.Command, name string, seed func(journal.Run) string, use func(context.Context, *records.Run) error,
+	cmd *cobra.Command, name string, choose chooser, use func(context.Context, *records.Run) error,
 ) error {
-	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-		whole, err := a.currentRun(ctx, svc, name)
-		if err != nil {
-			return err
-		}
-		run, err := records.OpenOnSeed(ctx, svc, whole, seed(whole))
-		if err == nil {
-			err = a.noteSeed(ctx, svc, whole, run.Seed)
-		}
+	return a.withChoice(cmd, name, choose, func(ctx context.Context, svc service.Service, chosen records.Choice) error {
+		run, err := chosen.Open(ctx, svc)
 		if err != nil {
 			return err
 		}

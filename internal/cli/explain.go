@@ -10,8 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/story"
+	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -26,27 +28,20 @@ func (a *app) explainCommand() *cobra.Command {
 		Args:              arguments("RUN", "RESOLVER"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				whole, err := a.currentRun(ctx, svc, args[0])
-				if err != nil {
-					return err
-				}
-				run, err := records.OnSeed(ctx, svc, whole, seed)
-				if err == nil {
-					err = a.noteSeed(ctx, svc, whole, run.Seed)
-				}
-				if err != nil {
-					return err
-				}
-				told, err := svc.Explain(ctx, run.Name, args[1])
+			choose := func(ctx context.Context, svc service.Service, run journal.Run) (records.Choice, error) {
+				return records.Choose(ctx, svc, run, seed, "")
+			}
+			tell := func(ctx context.Context, svc service.Service, chosen records.Choice) error {
+				told, err := analysis.Explain(ctx, svc, chosen, args[1])
 				if err != nil {
 					return err
 				}
 				return a.print(told, func(s *screen) {
-					drawStory(s, told, all)
-					a.suggest(s, keepingSeed(whole, run.Seed, afterStory(whole.Name, told))...)
+					drawStory(s, told.Story, all)
+					a.suggest(s, keepingSeed(chosen.Whole, told.Seed, afterStory(chosen.Whole.Name, told.Story))...)
 				})
-			})
+			}
+			return a.withChoice(cmd, args[0], choose, tell)
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "do not fold the middle of a long phase")

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
@@ -52,7 +53,9 @@ a fix stays on the list, and so does one whose saved signals lack a key against 
 			if !cmd.Flags().Changed("top") && (a.json || options.letters != "" || options.out.wanted()) {
 				options.top = 0
 			}
-			seed := func(journal.Run) string { return options.seed }
+			seed := func(ctx context.Context, svc service.Service, run journal.Run) (records.Choice, error) {
+				return options.Choose(ctx, svc, run, options.seed)
+			}
 			return a.withRecords(cmd, args[0], seed, func(ctx context.Context, run *records.Run) error {
 				return a.owners(ctx, run, options)
 			})
@@ -73,7 +76,7 @@ a fix stays on the list, and so does one whose saved signals lack a key against 
 }
 
 func (a *app) owners(ctx context.Context, run *records.Run, options ownersOptions) error {
-	options.Examples, options.Now = examplesPerOwner, time.Now()
+	options.Examples = examplesPerOwner
 	if options.letters != "" {
 		options.Examples = analysis.All
 	}
@@ -118,6 +121,9 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 		display.Plural(result.Resolvers, "resolver"), display.Plural(result.Count, "owner"),
 		display.Plural(result.Users, "user")))
 	s.textf("Failing or at risk in %s.", phases)
+	if result.ByExposure {
+		s.textf("The stolen key decides, so those with the most users who trust it come first.")
+	}
 	s.line()
 	var rows [][]any
 	causes := map[string]float64{}
@@ -125,6 +131,8 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 		cause := owner.Typical.Cause
 		if cause != "" {
 			causes[cause] += owner.UserDays
+		} else if owner.Typical.Trouble == analysis.AtRisk {
+			cause = "its signals"
 		}
 		if owner.Typical.Forecast {
 			cause += " (forecast)"

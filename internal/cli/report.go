@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 
@@ -75,7 +76,7 @@ func (a *app) showReport(
 		return err
 	}
 	if !a.json {
-		whole, err = onDecidingSeed(ctx, svc, whole, run.Behind(), step)
+		_, whole, err = records.ChooseFigures(ctx, svc, run, whole, records.WorstSeed, step)
 		if err != nil {
 			return err
 		}
@@ -92,26 +93,6 @@ func (a *app) showReport(
 	return a.print(result, func(s *screen) {
 		a.drawReport(run, reportView{screen: s, Report: result, whole: whole, detailed: step != ""})
 	})
-}
-
-// onDecidingSeed gives a report the figures of the seed that decides a step's phase, or else the run
-// without the phases that it has behind it.
-func onDecidingSeed(
-	ctx context.Context, svc service.Service, whole report.Report, behind int, step string,
-) (report.Report, error) {
-	ruling := whole.RulingFrom(behind)
-	if i := slices.IndexFunc(whole.AcrossSeeds, func(r report.Ruling) bool { return r.Step == step }); i >= 0 {
-		ruling = whole.AcrossSeeds[i]
-	}
-	if ruling.Seed == whole.Seed {
-		return whole, nil
-	}
-	other, err := svc.Report(ctx, whole.RunOf(ruling.Seed))
-	if err != nil || len(other.Phases) != len(whole.Phases) || len(other.Forecast) < len(whole.Forecast) {
-		return whole, err // The run has just moved on.
-	}
-	other.Forecast = other.Forecast[:len(whole.Forecast)] // A seed's run forecasts a rehearsal too.
-	return whole.WithFiguresOf(other), nil
 }
 
 func (a *app) drawReport(run journal.Run, v reportView) {

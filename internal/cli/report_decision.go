@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -64,10 +63,7 @@ func (v reportView) ruling(title string, ruling report.Ruling) {
 	}
 }
 
-func (v reportView) rulingOn(p report.Phase) report.Ruling {
-	rulings := v.whole.Rulings()
-	return rulings[slices.IndexFunc(rulings, func(r report.Ruling) bool { return r.Step == p.Step })]
-}
+func (v reportView) rulingOn(p report.Phase) report.Ruling { return v.whole.RulingFor(p.Step, 0) }
 
 // forecast shows the phases that the record of a real rollover has yet to begin.
 func (v reportView) forecast() {

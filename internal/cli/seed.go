@@ -16,6 +16,29 @@ func seedFlag(cmd *cobra.Command, seed *string, usual string) {
 	offer(cmd, "seed", []string{records.WorstSeed})
 }
 
+// A chooser picks one of a run's seeds.
+type chooser func(context.Context, service.Service, journal.Run) (records.Choice, error)
+
+// withChoice is withService for a command that shows one of a run's seeds, and says which.
+func (a *app) withChoice(
+	cmd *cobra.Command, name string, choose chooser, use func(context.Context, service.Service, records.Choice) error,
+) error {
+	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		whole, err := a.currentRun(ctx, svc, name)
+		if err != nil {
+			return err
+		}
+		chosen, err := choose(ctx, svc, whole)
+		if err == nil {
+			err = a.noteSeed(ctx, svc, whole, chosen.Seed)
+		}
+		if err != nil {
+			return err
+		}
+		return use(ctx, svc, chosen)
+	})
+}
+
 // noteSeed says on which of a run's several seeds its resolvers are shown.
 func (a *app) noteSeed(ctx context.Context, svc service.Service, run journal.Run, shown uint64) error {
 	if len(run.Seeds) == 0 {

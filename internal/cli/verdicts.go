@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -19,7 +20,9 @@ func (a *app) verdictsCommand() *cobra.Command {
 	var out tableOutput
 	var chosen string
 	// By default the records are those behind the counts and digests of `report --json`.
-	seed := func(run journal.Run) string { return cmp.Or(chosen, strconv.FormatUint(run.Seed, 10)) }
+	seed := func(ctx context.Context, svc service.Service, run journal.Run) (records.Choice, error) {
+		return records.Choose(ctx, svc, run, cmp.Or(chosen, strconv.FormatUint(run.Seed, 10)), filter.Phase)
+	}
 	cmd := &cobra.Command{
 		Use:   "verdicts RUN",
 		Short: "Export one record for each resolver and phase",

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -24,7 +25,7 @@ import (
 type view struct {
 	Run journal.Run
 	// Shown holds the records on the seed in view, and Report has its figures.
-	Shown   journal.Run
+	Shown   records.Choice
 	Report  report.Report
 	History journal.History
 	Plan    *plan.Plan
@@ -37,8 +38,12 @@ type view struct {
 	Origin string
 
 	timeline *keyset.Timeline
+	// whole is the report with the figures of the first seed.
+	whole report.Report
 	// ChosenSeed is empty if the view follows the deciding seed.
 	ChosenSeed string
+	// seedFor is the step whose deciding seed that is, or empty for the run's.
+	seedFor string
 }
 
 // steadily calls read again if the run moved on meanwhile, so that a page never
@@ -67,16 +72,13 @@ func steadily[T any](
 }
 
 func load(ctx context.Context, svc service.Service, run journal.Run, seed string) (v *view, err error) {
-	v = &view{}
+	v = &view{ChosenSeed: seed}
 	v.Run, err = service.Shown(ctx, svc, run)
 	if err != nil {
 		return nil, err
 	}
-	v.Report, err = svc.Report(ctx, run.Name)
+	v.whole, err = svc.Report(ctx, run.Name)
 	if err != nil {
-		return nil, err
-	}
-	if err := v.showSeed(ctx, svc, seed); err != nil {
 		return nil, err
 	}
 	v.History, err = svc.Journal(ctx, run.Name)
@@ -87,7 +89,7 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 	if err != nil {
 		return nil, err
 	}
-	return v, v.readPlan()
+	return v, v.showSeedFor(ctx, svc, "")
 }
 
 // readPlan works out all that follows from the view's Plan.
@@ -109,7 +111,11 @@ func (v *view) focused(phase string) (*view, error) {
 	closer := *v
 	closer.Focus = v.StepNamed(phase)
 	if closer.Focus == nil {
-		return nil, input.Unknown("phase", phase, v.Report.Steps())
+		var steps []string
+		for _, s := range v.Steps {
+			steps = append(steps, s.Step)
+		}
+		return nil, input.Unknown("phase", phase, steps)
 	}
 	return &closer, nil
 }

@@ -6,14 +6,11 @@ import (
 	"maps"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
@@ -39,23 +36,31 @@ type rankingKey struct {
 
 func (p *pages) owners(ctx context.Context, v *view, query request) (page, error) {
 	asked := analysis.OwnersQuery{Phase: query.Get("phase"), Cause: query.Get("cause"), Lasting: query.Has("lasting")}
-	asked.Now = journal.DayOf(time.Now())
 	place, err := readPager(query.Values)
 	if err != nil {
 		return page{}, err
 	}
-	rank := func(run journal.Run) (*analysis.Owners, error) {
-		return p.rankings.Get(rankingKey{v.Run.Head, run.Head, run.Saved, asked}, func() (*analysis.Owners, error) {
-			p.svc.fetchAhead(ctx, run, asked.Phase, nil)
-			return v.rankOwners(ctx, p.svc, run, asked)
+	rank := func(seed string) (records.Choice, *analysis.Owners, error) {
+		chosen, err := asked.Choose(ctx, p.svc, v.Run, seed)
+		if err != nil {
+			return chosen, nil, err
+		}
+		key := rankingKey{v.Run.Head, chosen.Head, chosen.Saved, asked}
+		ranking, err := p.rankings.Get(key, func() (*analysis.Owners, error) {
+			p.svc.fetchAhead(ctx, chosen.Run, asked.Phase, nil)
+			return rankOwners(ctx, p.svc, chosen, asked)
 		})
+		return chosen, ranking, err
 	}
-	ranking, err := rank(v.Shown)
+	chosen, ranking, err := rank(v.ChosenSeed)
+	if err == nil && chosen.Seed != v.Shown.Seed {
+		err = v.showSeedFor(ctx, p.svc, asked.Phase)
+	}
 	if err != nil {
 		return page{}, err
 	}
-	asides, err := v.asides(ctx, p.svc, query.Values, func(run journal.Run) (string, error) {
-		other, err := rank(run)
+	asides, err := v.asides(query.Values, func(seed string) (string, error) {
+		_, other, err := rank(seed)
 		return firstOwners(other), err
 	})
 	return page{Name: "owners", Body: v.owners(ranking, asked, place), Asides: asides}, err
@@ -73,14 +78,14 @@ func firstOwners(ranking *analysis.Owners) string {
 	return "The most harm is done by: " + strings.Join(names, ", ") + "."
 }
 
-// rankOwners takes the run of one of the view's seeds. It returns nil while no report is complete.
-func (v *view) rankOwners(
-	ctx context.Context, svc service.Service, run journal.Run, asked analysis.OwnersQuery,
+// rankOwners returns nil while no report is complete.
+func rankOwners(
+	ctx context.Context, svc service.Service, chosen records.Choice, asked analysis.OwnersQuery,
 ) (*analysis.Owners, error) {
-	if run.FirstUnsealed() == 0 {
+	if chosen.FirstUnsealed() == 0 {
 		return nil, nil
 	}
-	opened, err := records.OpenOnSeed(ctx, svc, v.Run, strconv.FormatUint(run.Seed, 10))
+	opened, err := chosen.Open(ctx, svc)
 	if err != nil {
 		return nil, err
 	}

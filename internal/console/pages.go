@@ -14,7 +14,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
@@ -173,6 +172,11 @@ func (p *pages) overview(ctx context.Context, v *view, query request) (page, err
 	if query.refusal != nil {
 		return page{}, query.refusal
 	}
+	if phase := query.Get("phase"); v.StepNamed(phase) != nil && len(v.Run.Seeds) > 0 {
+		if err := v.showSeedFor(ctx, p.svc, phase); err != nil {
+			return page{}, err
+		}
+	}
 	v, err := v.focused(query.Get("phase"))
 	return page{Name: "overview", Body: v}, err
 }
@@ -180,11 +184,15 @@ func (p *pages) overview(ctx context.Context, v *view, query request) (page, err
 func (p *pages) resolver(ctx context.Context, v *view, query request) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
-	told, err := p.svc.Explain(ctx, v.Shown.Name, query.Get("id"))
+	told, err := analysis.Explain(ctx, p.svc, v.Shown, query.Get("id"))
 	var asides []aside
 	if err == nil {
-		asides, err = v.asides(ctx, p.svc, query.Values, func(run journal.Run) (string, error) {
-			other, err := p.svc.Explain(ctx, run.Name, query.Get("id"))
+		asides, err = v.asides(query.Values, func(seed string) (string, error) {
+			chosen, err := records.Choose(ctx, p.svc, v.Run, seed, "")
+			if err != nil {
+				return "", err
+			}
+			other, err := analysis.Explain(ctx, p.svc, chosen, query.Get("id"))
 			if err != nil {
 				return "", err
 			}
@@ -200,7 +208,7 @@ func (p *pages) resolver(ctx context.Context, v *view, query request) (page, err
 // search goes straight to the story if the text is a resolver's id.
 func (p *pages) search(ctx context.Context, v *view, query request) (page, error) {
 	text := strings.TrimSpace(query.Get("q"))
-	opened, err := records.Open(ctx, p.svc, v.Shown)
+	opened, err := v.Shown.Open(ctx, p.svc)
 	if err != nil {
 		return page{}, err
 	}

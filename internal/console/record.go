@@ -111,13 +111,18 @@ func (r *record) addOwners(ctx context.Context, svc service.Service) error {
 
 // addRanking ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addRanking(ctx context.Context, svc service.Service, v *view) error {
-	ranking, err := v.rankOwners(ctx, svc, v.Shown, analysis.OwnersQuery{})
-	r.Owners = append(r.Owners, v.owners(ranking, analysis.OwnersQuery{}, pager{size: ownersInRecord}))
+	var asked analysis.OwnersQuery
+	chosen, err := asked.Choose(ctx, svc, v.Run, v.ChosenSeed)
+	if err != nil {
+		return err
+	}
+	ranking, err := rankOwners(ctx, svc, chosen, asked)
+	r.Owners = append(r.Owners, v.owners(ranking, asked, pager{size: ownersInRecord}))
 	if ranking == nil {
 		return err
 	}
 	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
-		told, err := svc.Explain(ctx, v.Shown.Name, owner.Typical.ID)
+		told, err := analysis.Explain(ctx, svc, chosen, owner.Typical.ID)
 		if err != nil {
 			return err
 		}

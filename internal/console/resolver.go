@@ -20,10 +20,11 @@ func (v *view) Coverage() string {
 		text = "This covers the plan only to the end of " + v.Steps[reported-1].Step
 	}
 	if until := v.PlayedUntil(); !until.IsZero() {
-		text = "This covers the plan as far as it was played, which is until " + display.Time(until)
+		text = "This covers every failure until " + display.Time(until) +
+			", when the play of overload ended, and later ones only if no drop or retry could change them"
 	}
-	if first := v.ForecastFrom(); first != nil {
-		text += ", and is a forecast from " + first.Step + " on"
+	if next := v.Shown.Saved + 1; next < reported {
+		text += ", and is a forecast from " + v.Steps[next].Step + " on"
 	}
 	if len(v.Run.Seeds) > 0 {
 		text += fmt.Sprint(", on seed ", v.Shown.Seed)
@@ -41,7 +42,7 @@ type searchView struct {
 // A storyView is one resolver's story in its run.
 type storyView struct {
 	*view
-	Story *story.Story
+	Story *analysis.Story
 }
 
 // Chart draws the resolver's verdicts under the root's keys, and a lane of events for each way in which it may behave.

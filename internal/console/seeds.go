@@ -1,15 +1,14 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"html/template"
 	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -18,21 +17,15 @@ import (
 // ruling is that by which the run is judged.
 func (v *view) ruling() report.Ruling { return v.Report.RulingFrom(v.Run.Behind()) }
 
-// showSeed gives the view the figures of one of the run's seeds, or by default of the one that its decision quotes.
-// The rest of its report stays that of the whole run.
-func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string) error {
-	v.Shown, v.ChosenSeed = v.Run, chosen
-	if chosen == "" {
-		chosen = strconv.FormatUint(v.ruling().Seed, 10)
-	}
-	twin, err := records.OnSeed(ctx, svc, v.Run, chosen)
-	if err != nil || twin.Name == v.Run.Name {
+// showSeedFor gives the view the figures of the chosen seed, or else of the worst for a step or, without one, for the
+// run. The rest of its report stays that of the whole run.
+func (v *view) showSeedFor(ctx context.Context, svc service.Service, step string) (err error) {
+	v.seedFor = step
+	v.Shown, v.Report, err = records.ChooseFigures(ctx, svc, v.Run, v.whole, v.ChosenSeed, step)
+	if err != nil {
 		return err
 	}
-	figures, err := svc.Report(ctx, twin.Name)
-	v.Shown, v.Report = twin.Following(v.Run), v.Report.WithFiguresOf(figures)
-	v.Report.Outlook = cmp.Or(v.Report.Outlook, figures.Outlook)
-	return err
+	return v.readPlan()
 }
 
 // An aside is what a page about resolvers would say on another seed, which decides a phase.
@@ -42,15 +35,9 @@ type aside struct {
 }
 
 // asides has the page with some query say what it would on each such seed.
-func (v *view) asides(
-	ctx context.Context, svc service.Service, query url.Values, say func(journal.Run) (string, error),
-) (asides []aside, _ error) {
+func (v *view) asides(query url.Values, say func(seed string) (string, error)) (asides []aside, _ error) {
 	for _, ruling := range v.Report.OtherDecidingSeeds() {
-		other, err := records.Choose(ctx, svc, v.Run, strconv.FormatUint(ruling.Seed, 10))
-		if err != nil {
-			return nil, err
-		}
-		text, err := say(other.Run)
+		text, err := say(strconv.FormatUint(ruling.Seed, 10))
 		if err != nil {
 			return nil, err
 		}
@@ -73,18 +60,16 @@ func (v *view) Ref() template.URL { return v.ref(v.ChosenSeed) }
 
 // RefOn is Ref for a decision, which leads to the seed that made it.
 func (v *view) RefOn(seed uint64) template.URL {
-	if seed == v.Shown.Seed {
+	if len(v.Run.Seeds) == 0 {
 		return v.Ref()
 	}
 	return v.ref(strconv.FormatUint(seed, 10))
 }
 
-// RefIn is Ref for a phase. One that is no go opens on a seed that made it so.
+// RefIn is Ref for a phase. It leaves a chosen seed on which the phase fares better than it is judged.
 func (v *view) RefIn(phase string) template.URL {
-	for _, ruling := range v.Report.DecidedElsewhere() {
-		if ruling.Step == phase {
-			return v.RefOn(ruling.Seed)
-		}
+	if slices.ContainsFunc(v.Report.DecidedElsewhere(), func(r report.Ruling) bool { return r.Step == phase }) {
+		return v.ref("")
 	}
 	return v.Ref()
 }
@@ -107,7 +92,7 @@ type seedLink struct {
 
 // SeedLinks takes the page's query. There are none for a run with one seed.
 func (v *view) SeedLinks(query url.Values) (links []seedLink) {
-	ruling := v.ruling()
+	ruling := v.Report.RulingFor(v.seedFor, v.Run.Behind())
 	for i, s := range v.Report.Seeds {
 		link := seedLink{
 			Seed: s.Seed, Standing: decisionBadge(ruling.Decisions[i]), Address: onSeed(query, s.Seed),
@@ -127,6 +112,9 @@ func (v *view) OtherSeed() string {
 	if ruling.Open || ruling.Seed == v.Shown.Seed || v.Plan.Limits == nil {
 		return ""
 	}
-	return fmt.Sprintf("The figures below are those of seed %d. The decision is that of seed %d.",
-		v.Shown.Seed, ruling.Seed)
+	figures := fmt.Sprint("seed ", v.Shown.Seed)
+	if v.ChosenSeed == "" && v.seedFor != "" {
+		figures += ", which is the worst in " + v.seedFor
+	}
+	return fmt.Sprintf("The figures below are those of %s. The decision is that of seed %d.", figures, ruling.Seed)
 }

@@ -53,12 +53,14 @@ func (p *pages) compare(ctx context.Context, name, seed string, enough <-chan ti
 		return nil, nil
 	}
 	run, err := p.svc.Run(ctx, name)
-	if err == nil {
-		run, err = records.OnSeed(ctx, p.svc, run, seed)
-	}
 	if err != nil {
 		return nil, err
 	}
+	chosen, err := records.Choose(ctx, p.svc, run, seed, "")
+	if err != nil {
+		return nil, err
+	}
+	run = chosen.Run
 	r, _ := p.comparisons.Get(run.Head, func() (*replay, error) { return p.startReplay(run), nil })
 	select {
 	case <-ctx.Done():

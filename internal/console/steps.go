@@ -35,7 +35,7 @@ func (v *view) steps() []step {
 		s := step{
 			Action: "before the first step", Saved: i < len(v.Report.Phases), SafePoint: v.hasSafePoint(phase.Step),
 		}
-		s.Standing = phaseStanding(v.Shown, v.Plan, i)
+		s.Standing = phaseStanding(v.Shown.Run, v.Plan, i)
 		if i < len(v.Report.AcrossSeeds) && v.Shown.Phases[i].Latest() != nil && v.Plan.Limits != nil {
 			ruling := v.Report.AcrossSeeds[i]
 			s.Standing = badge{decisionBadge(ruling.Decision).Class, ruling.BriefBeside(v.Report.SeedPosition())}

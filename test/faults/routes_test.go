@@ -114,7 +114,8 @@ func (s *stage) readRoutes(name string) []string {
 	}
 	fill := strings.NewReplacer("{run}", name, "{other}", name, "reports/{hash}",
 		"reports/"+run.Phases[0].Seal.Report, "{hash}", run.Plan,
-		"/explain", "/explain?resolver="+clients.Newcomer, "/blocks",
+		"/explain", "/explain?resolver="+clients.Newcomer,
+		"/replay", "/replay?resolver="+clients.Newcomer, "/blocks",
 		"/blocks?phase=baseline&digest="+run.Phases[0].Seal.Digest)
 
 	paths := map[string]bool{}

@@ -24,7 +24,7 @@ func (n *narrator) tellPromise(now int64, mend *population.Mended) {
 			changes = append(changes, fmt.Sprintf("brings %q", trait))
 		}
 	}
-	text := "Its owner keeps a promise."
+	text := "Its owner is assumed to keep a promise."
 	if mend.Fact {
 		text = "A setting changes, at a time that the evidence allows."
 	}

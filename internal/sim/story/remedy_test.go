@@ -83,7 +83,7 @@ mends: [{owners: [box], from: 30d, state: kept, add_keys: [K2]}]`
 	for _, event := range told.Behaviours[0].Events {
 		timeline += event.At.Format("2006-01-02 ") + event.Text + "\n"
 	}
-	const mend = `2027-01-31 Its owner keeps a promise. That adds K2 and ends "loses its state on restart".`
+	const mend = `2027-01-31 Its owner is assumed to keep a promise. That adds K2 and ends "loses its state on restart".`
 	if !strings.Contains(timeline, mend) || strings.Contains(timeline, "An install") {
 		t.Errorf("the timeline does not tell the mend as one:\n%s", timeline)
 	}

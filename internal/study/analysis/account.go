@@ -58,7 +58,7 @@ type troubleKind struct {
 	// largestUsers are those for which the largest answers.
 	largestUsers int64
 	largest      specimen
-	// repeated is set if the same loss is also under an excepted cause.
+	// repeated is set if the same loss is also under another cause.
 	repeated bool
 }
 
@@ -112,6 +112,10 @@ func (r *ranking) owner(a *account) *Owner {
 				&OwnerCause{Cause: cause.String(), Meaning: cause.Meaning(), Remedy: cause.Remedy()})
 		}
 		o.Causes[at].merge(kind.loss)
+		if cause == verdict.StolenKey && r.byExposure {
+			o.Causes[at].exposed += kind.Users
+			o.exposed += kind.Users
+		}
 		if !kind.repeated {
 			o.merge(kind.loss)
 		}
@@ -122,6 +126,7 @@ func (r *ranking) owner(a *account) *Owner {
 		o.Findings[i] = r.finding(a.name, &a.listed[i])
 	}
 	o.Typical = r.finding(a.name, a.typical(o.Causes))
+	o.Causes = slices.DeleteFunc(o.Causes, func(c *OwnerCause) bool { return c.Cause == "" }) // Signals show none.
 	return o
 }
 

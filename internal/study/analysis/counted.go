@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -55,4 +56,32 @@ func (r *ranking) uncover(patients []patient, number int) error {
 		}
 	}
 	return nil
+}
+
+// lookForExposure notes whether a stolen key decides the phases in view, of those that can still be changed.
+func (r *ranking) lookForExposure(ctx context.Context) error {
+	if r.run.Job.Timeline().Phases[len(r.run.Phases)-1].Stolen == 0 {
+		return nil
+	}
+	for _, phase := range r.phases {
+		number, _ := r.run.Find(phase.Step)
+		sealed, err := r.run.ReportOf(ctx, r.run.Phases[number].Latest())
+		if err != nil {
+			return err
+		}
+		r.byExposure = sealed.Limit != nil && sealed.Limit.Rule == report.RuleExposed
+		if sealed.Decision == report.NoGo && number >= r.run.Whole.Past() {
+			break
+		}
+	}
+	return nil
+}
+
+// expose has a patient that trusts a stolen key count under that too, and for its own owner, whatever else it suffers.
+func (r *ranking) expose(p *patient) {
+	if r.Cause == verdict.StolenKey.String() {
+		p.cause = verdict.StolenKey
+	} else if p.cause != verdict.StolenKey {
+		p.covered |= verdict.SetOf(verdict.StolenKey)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
@@ -16,7 +17,8 @@ import (
 type Trouble uint8
 
 // Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted fails for less.
-// AtRisk also covers one that trusts a stolen key at the end of the last phase that is looked at.
+// AtRisk also covers one that trusts a stolen key at the end of the last phase that is looked at, and, in a ranking
+// with statuses, one whose signals lack a key against its forecast.
 // Unknown is not known to have any trouble, but has no verdict in some phase.
 const (
 	noTrouble Trouble = iota
@@ -49,6 +51,9 @@ func troubleOf(record *verdict.Record) Trouble {
 	return noTrouble
 }
 
+// remedyForLack is for a resolver that only its signals show to be at risk.
+const remedyForLack = "Ask its owner to check its trust anchors, and to send its files."
+
 // A Finding is one resolver's worst trouble.
 type Finding struct {
 	records.Resolver
@@ -73,6 +78,8 @@ type ailment struct {
 	cause   verdict.Cause
 	// phase is a position among those that were looked at.
 	phase uint8
+	// exposed is set if it trusts a stolen key at the end of the last, whatever its worst trouble.
+	exposed bool
 }
 
 func (a *ailment) finding(run *records.Run, phases []*records.Phase, of records.Resolver) Finding {
@@ -82,6 +89,9 @@ func (a *ailment) finding(run *records.Run, phases []*records.Phase, of records.
 	f := Finding{
 		Resolver: of, Trouble: a.trouble, Phase: phases[a.phase].Step, Forecast: phases[a.phase].Forecast,
 		Cause: a.cause.String(), Remedy: a.cause.Remedy(), SecondsFailing: a.secondsFailing,
+	}
+	if a.trouble == AtRisk && a.cause == verdict.NoCause {
+		f.Remedy = remedyForLack
 	}
 	if a.fails() {
 		f.FirstFailure = run.Job.Plan().Time(a.firstFailure)
@@ -114,6 +124,9 @@ type shardLives struct {
 	byPhase *[plan.MaxSteps + 1][]verdict.Record
 	// first is the index of the shard's first resolver.
 	first, length int
+	// stolen holds the keys that the thief has in the last phase, and theft is when the first was taken.
+	stolen keyset.Keys
+	theft  int64
 	// life is room for one resolver's records.
 	life []*verdict.Record
 }
@@ -131,9 +144,14 @@ func readLives(run *records.Run, phases []*records.Phase, number int) (_ *shardL
 		}
 	}
 	last, t := len(phases)-1, run.Job.Timeline()
-	stolen := t.Phases[t.PhaseAt(phases[last].End()-1)].Stolen
-	for i := 0; i < l.length && stolen != 0; i++ {
-		if r := &l.byPhase[last][i]; r.Trusts&stolen != 0 && !r.AtRisk() {
+	l.stolen = t.Phases[t.PhaseAt(phases[last].End()-1)].Stolen
+	for _, phase := range slices.Backward(t.Phases) {
+		if phase.Stolen != 0 {
+			l.theft = phase.From
+		}
+	}
+	for i := 0; i < l.length && l.stolen != 0; i++ {
+		if r := &l.byPhase[last][i]; r.Trusts&l.stolen != 0 && !r.AtRisk() {
 			r.Risk = verdict.StolenKey
 		}
 	}
@@ -162,7 +180,10 @@ func (l *shardLives) ailment(i int) ailment {
 	for _, r := range l.life {
 		a.secondsFailing += r.SecondsFailing
 	}
-	if a.trouble == AtRisk {
+	a.exposed = l.life[len(l.life)-1].Trusts&l.stolen != 0
+	if a.cause == verdict.StolenKey {
+		a.atStake = max(l.run.Job.Plan().End-l.theft-a.secondsFailing, 0)
+	} else if a.trouble == AtRisk {
 		a.atStake = l.run.Job.Plan().End - l.phases[k].End()
 	}
 	return a

@@ -13,6 +13,8 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -33,6 +35,14 @@ type OwnersQuery struct {
 	Now time.Time `json:",omitzero"`
 }
 
+// Choose picks the seed, as records.Choose does, and the day for a ranking that an interface shows.
+func (q *OwnersQuery) Choose(
+	ctx context.Context, svc service.Service, run journal.Run, seed string,
+) (records.Choice, error) {
+	q.Now = journal.DayOf(time.Now())
+	return records.Choose(ctx, svc, run, seed, q.Phase)
+}
+
 // All asks for every resolver of each owner.
 const All = -1
 
@@ -51,6 +61,8 @@ type Owners struct {
 	Tally
 	// Unknown counts the other resolvers that have no verdict in some phase.
 	Unknown Tally `json:"unknown"`
+	// ByExposure is set if a stolen key decides those phases. The users who trust it then rank before any other harm.
+	ByExposure bool `json:"by_exposure,omitempty"`
 	// Owners has those who do the most harm first.
 	Owners []*Owner `json:"owners"`
 	// LookAlikes pairs the names that differ only in case, spacing or punctuation, and may be one owner.
@@ -83,14 +95,16 @@ type Owner struct {
 // Harm is some resolvers, and the time that their users lose.
 type Harm struct {
 	Tally
-	// UserDays is users times days spent failing, rounded up. One at risk counts for the rest of the plan.
-	// It can be too large for an integer.
+	// UserDays is users times days spent failing, rounded up. One at risk counts for the rest of the plan,
+	// and one that trusts a stolen key from the theft on. It can be too large for an integer.
 	UserDays float64 `json:"user_days"`
 	// KnownDays is the part of that for which they are known to fail, and PossibleDays the part that is only at risk.
 	KnownDays    float64 `json:"user_days_known"`
 	PossibleDays float64 `json:"user_days_possible"`
 
 	userSeconds, possibleSeconds float64
+	// exposed counts the users who trust a stolen key, in a ranking ByExposure.
+	exposed int64
 }
 
 func (h *Harm) merge(other loss) {
@@ -103,7 +117,8 @@ func (h *Harm) merge(other loss) {
 }
 
 func mostHarmFirst(a, b *Harm) int {
-	return cmp.Or(cmp.Compare(b.userSeconds, a.userSeconds), largestFirst(a.Tally, b.Tally))
+	return cmp.Or(cmp.Compare(b.exposed, a.exposed), cmp.Compare(b.userSeconds, a.userSeconds),
+		largestFirst(a.Tally, b.Tally))
 }
 
 // An OwnerCause counts an owner's resolvers with one cause.

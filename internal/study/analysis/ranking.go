@@ -1,16 +1,19 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -23,6 +26,9 @@ type ranking struct {
 	lanes  [lanes]*rankingLane
 	// hidden is nil unless an excepted cause may hide one that is asked for.
 	hidden engine.Hidden
+	// lacking has, by index, the day on which a resolver's signals contradicted its forecast.
+	lacking    map[int]time.Time
+	byExposure bool
 }
 
 type rankingLane struct {
@@ -41,7 +47,7 @@ type patient struct {
 	position int
 	// index is its own, and culprit that of the resolver that answers for its trouble.
 	index, culprit int
-	// covered holds the causes that the limits count, and that its excepted one hides.
+	// covered holds the causes that the limits count, and that its main one hides.
 	covered verdict.CauseSet
 }
 
@@ -56,7 +62,10 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 		return nil, err
 	}
 	r := &ranking{OwnersQuery: query, run: run, phases: phases}
-	if err := r.lookBehindExcepted(ctx); err != nil {
+	if !query.Now.IsZero() {
+		r.lacking, err = observe.Lacking(ctx, run)
+	}
+	if err := cmp.Or(err, r.lookBehindExcepted(ctx), r.lookForExposure(ctx)); err != nil {
 		return nil, err
 	}
 	for i := range r.lanes {
@@ -116,7 +125,11 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 	defer lives.release()
 	load := r.run.Job.Roster().Listing
 	for i := range lives.length {
-		if a := lives.ailment(i); a.trouble != noTrouble {
+		a := lives.ailment(i)
+		if day, lacks := r.lacking[lives.first+i]; lacks && a.trouble < AtRisk {
+			r.putAtRisk(&a, day)
+		}
+		if a.trouble != noTrouble {
 			patients = append(patients, patient{ailment: a, position: i, index: lives.first + i})
 			if a.failsUpstream() {
 				load = r.run.Job.Roster().Routing
@@ -130,7 +143,9 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 	for i := 0; i < len(patients) && err == nil; i++ {
 		p := &patients[i]
 		r.identify(p, shard)
-		if p.failsUpstream() {
+		if p.exposed && (r.byExposure || r.Cause == verdict.StolenKey.String()) {
+			r.expose(p)
+		} else if p.failsUpstream() {
 			p.culprit, err = r.phases[p.phase].Culprit(shard, p.position, p.cause)
 		}
 	}
@@ -225,7 +240,7 @@ func (l *rankingLane) accountOf(p *patient) *account {
 }
 
 func (r *ranking) result() *Owners {
-	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, Owners: []*Owner{}}
+	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, ByExposure: r.byExposure, Owners: []*Owner{}}
 	for _, phase := range r.phases {
 		result.Phases = append(result.Phases, phase.Step)
 		if phase.Forecast {

@@ -9,7 +9,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -88,8 +87,6 @@ type follower struct {
 	*ranking
 	// phases holds all that are complete, whichever are ranked.
 	phases []*records.Phase
-	// signalled holds the index of each resolver whose signals contradict its forecast.
-	signalled map[int]bool
 }
 
 // giveStatuses adds those to the ranked owners, and the owners who have nothing but a status. A query for one cause
@@ -116,12 +113,8 @@ func (r *ranking) giveStatuses(ctx context.Context, owners []*Owner) ([]*Owner, 
 
 func (r *ranking) standings(ctx context.Context) (_ standings, err error) {
 	f, roster := follower{ranking: r, phases: r.phases}, r.run.Job.Roster()
-	f.signalled, err = observe.Lacking(ctx, r.run)
-	if err != nil {
-		return nil, err
-	}
 	all := standings{}
-	if !roster.HasPromises() && len(f.signalled) == 0 {
+	if !roster.HasPromises() && len(r.lacking) == 0 {
 		return all, nil
 	}
 	if r.Phase != "" {
@@ -164,7 +157,7 @@ func (f *follower) inShard(number int) (standings, error) {
 		if promised {
 			s = f.standingOf(pledge, func(k int) *verdict.Record { return &lives.byPhase[k][i] })
 		}
-		if f.signalled[lives.first+i] {
+		if _, lacks := f.lacking[lives.first+i]; lacks {
 			s = Standing{Status: Contradicted}
 		}
 		if s.Status != noStatus {
@@ -186,7 +179,7 @@ func (f *follower) standingOf(p population.Pledge, record func(phase int) *verdi
 		s.Status = Promised
 	case p.Due != keyset.Never:
 		s.Status, s.PromisedBy = Promised, f.run.Job.Plan().Time(p.Due)
-		if s.PromisedBy.Before(f.run.Whole.Today(f.Now)) {
+		if isOverdue(f.run, s.PromisedBy, f.Now) {
 			s.Status = Overdue
 		}
 	case p.SeenAt != keyset.Never:
@@ -202,6 +195,21 @@ func (f *follower) standingOf(p population.Pledge, record func(phase int) *verdi
 		}
 	}
 	return s
+}
+
+func isOverdue(run *records.Run, promisedBy, now time.Time) bool {
+	return !promisedBy.IsZero() && promisedBy.Before(run.Whole.Today(now))
+}
+
+// putAtRisk counts a resolver as at risk from the day on which its signals lacked a key, if that is in view.
+func (r *ranking) putAtRisk(a *ailment, day time.Time) {
+	p := r.run.Job.Plan()
+	second := day.Unix() - p.Start.Unix()
+	k := slices.IndexFunc(r.phases, func(phase *records.Phase) bool { return second < phase.End() })
+	if k >= 0 && r.Cause == "" {
+		a.trouble, a.cause = AtRisk, verdict.NoCause
+		a.phase, a.atStake = uint8(k), p.End-second
+	}
 }
 
 // mostUrgentFirst orders owners who do equal harm.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -13,12 +14,27 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/holdings"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
-// Lacking returns the index of each resolver whose saved signals lacked a key against its forecast, and which has
-// neither signalled it nor been observed since. It compares nothing anew: the lacks are those that the findings name,
-// and those in the last summary.
-func Lacking(ctx context.Context, run *records.Run) (map[int]bool, error) {
+// Lacking returns, by index, the last day on which each resolver's saved signals lacked a key against its forecast,
+// unless it has signalled that or been observed since. It compares nothing anew: the lacks are those that the findings
+// name, and those in the last summary.
+func Lacking(ctx context.Context, run *records.Run) (map[int]time.Time, error) {
+	return lackingAmong(ctx, run, "")
+}
+
+// LackedOn is Lacking for one resolver, without a pass over the others. It is zero for one that lacks nothing.
+func LackedOn(ctx context.Context, run *records.Run, id string) (time.Time, error) {
+	lacking, err := lackingAmong(ctx, run, id)
+	for _, day := range lacking {
+		return day, err
+	}
+	return time.Time{}, err
+}
+
+// lackingAmong takes a resolver's id, or "" for all.
+func lackingAmong(ctx context.Context, run *records.Run, only string) (map[int]time.Time, error) {
 	c, roster := &comparing{run: run, timeline: run.Job.Timeline()}, run.Job.Roster()
 	// lackedOn has the last day of each resolver's lack, by its shard and its index.
 	lackedOn := map[int]map[int]signals.Day{}
@@ -29,7 +45,30 @@ func Lacking(ctx context.Context, run *records.Run) (map[int]bool, error) {
 		}
 		lackedOn[shard][index] = max(lackedOn[shard][index], day)
 	}
-	for _, named := range run.Whole.NamedLacks() {
+	lacks := run.Whole.NamedLacks()
+	sources, lackOf, err := c.inSummary(ctx)
+	switch {
+	case sources != nil && only == "":
+		err = sources.Each(ctx, func(source int, listing *population.Shard, i int) {
+			if day, lacked := lackOf(source); lacked {
+				note(listing.First+i, day)
+			}
+		})
+	case sources != nil:
+		for _, source := range sources.Append(nil, []byte(only)) {
+			if day, lacked := lackOf(source); lacked {
+				lacks = append(lacks, report.Lack{ID: only, Day: day.Time()})
+			}
+		}
+		err = sources.Err()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, named := range lacks {
+		if only != "" && population.PlainID(named.ID) != population.PlainID(only) {
+			continue
+		}
 		index, found, err := roster.Find(named.ID)
 		if err != nil {
 			return nil, err
@@ -38,11 +77,8 @@ func Lacking(ctx context.Context, run *records.Run) (map[int]bool, error) {
 			note(index, signals.DayOf(named.Day))
 		}
 	}
-	if err := c.eachSummed(ctx, note); err != nil {
-		return nil, err
-	}
 	var mutex sync.Mutex
-	lacking, numbers := map[int]bool{}, slices.Collect(maps.Keys(lackedOn))
+	lacking, numbers := map[int]time.Time{}, slices.Collect(maps.Keys(lackedOn))
 	return lacking, parallel.Each(ctx, len(numbers), func(n int) error {
 		shard, err := roster.Shard(numbers[n])
 		if err != nil {
@@ -54,7 +90,7 @@ func Lacking(ctx context.Context, run *records.Run) (map[int]bool, error) {
 			row := holdings.Row{ID: string(shard.AppendID(nil, index-shard.First)), ObservedAt: drawn.ObservedAt()}
 			if !c.isObservedFrom(sender{Row: &row}, int64(day+1)*input.Day-c.timeline.Start.Unix()) {
 				mutex.Lock()
-				lacking[index] = true
+				lacking[index] = day.Time()
 				mutex.Unlock()
 			}
 		}
@@ -62,28 +98,26 @@ func Lacking(ctx context.Context, run *records.Run) (map[int]bool, error) {
 	})
 }
 
-// eachSummed visits the resolvers in the last summary. That also keeps those who lack only a key without a tag, in case
-// it gets one, or a key that signs no more. They are left out.
-func (c *comparing) eachSummed(ctx context.Context, visit func(index int, day signals.Day)) error {
+// inSummary returns the sources in the last summary, or nil, and the day of each one's lack. A summary also keeps those
+// who lack only a key without a tag, in case it gets one, or a key that signs no more. That counts as no lack.
+func (c *comparing) inSummary(ctx context.Context) (*population.Sources, func(source int) (signals.Day, bool), error) {
 	summary, blobs, err := c.run.LastSummary(ctx)
 	if err != nil || summary.Hash == "" {
-		return err
+		return nil, nil, err
 	}
 	c.log, err = join(ctx, blobs, []journal.SavedLog{summary})
 	if err == nil {
 		err = c.findKeys(namesIn(c.run.Job.Plan(), c.run.Whole.KeyTags))
 	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	c.compareOn(dayRange{signals.DayOf(summary.Day), signals.DayOf(summary.Day)})
 	c.readSets()
 	c.findNeeded()
 	lacks := func(s signals.Signal) bool { return c.known&c.published()&c.needed[0]&^c.sets[s.Set] != 0 }
-	sources := c.run.Job.Roster().Sources(ctx, c.log.Sources, c.log.Find)
-	return sources.Each(ctx, func(source int, listing *population.Shard, i int) {
-		if sent := c.log.Of(source); slices.ContainsFunc(sent, lacks) {
-			visit(listing.First+i, sent[0].Day)
-		}
-	})
+	return c.run.Job.Roster().Sources(ctx, c.log.Sources, c.log.Find), func(source int) (signals.Day, bool) {
+		sent := c.log.Of(source)
+		return sent[0].Day, slices.ContainsFunc(sent, lacks)
+	}, nil
 }

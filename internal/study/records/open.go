@@ -22,16 +22,16 @@ func OpenNamed(ctx context.Context, svc service.Service, name string) (*Run, err
 
 // Open prepares to read the records of a run on its own seed.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
-	return OpenOnSeed(ctx, svc, run, strconv.FormatUint(run.Seed, 10))
-}
-
-// OpenOnSeed is Open for what Choose returns.
-func OpenOnSeed(ctx context.Context, svc service.Service, run journal.Run, seed string) (*Run, error) {
-	chosen, err := Choose(ctx, svc, run, seed)
+	chosen, err := Choose(ctx, svc, run, strconv.FormatUint(run.Seed, 10), "")
 	if err != nil {
 		return nil, err
 	}
-	return chosen.open(ctx, newChunkReader(svc))
+	return chosen.Open(ctx, svc)
+}
+
+// Open prepares to read the chosen records.
+func (c Choice) Open(ctx context.Context, svc service.Service) (*Run, error) {
+	return c.open(ctx, newChunkReader(svc))
 }
 
 // OpenPair is Open for what ChoosePair returns. The chunks that both runs have are fetched once.

@@ -92,11 +92,14 @@ func (r *Run) SelectWithForecast(step string) ([]int, error) {
 	if number, planned := r.Find(step); planned {
 		return []int{number}, nil
 	}
-	phases, err := r.Select(step)
-	for number := r.Saved + 1; err == nil && number < len(r.Phases); number++ {
-		phases = append(phases, number)
+	if step != "" {
+		return nil, input.Unknown("phase", step, r.StepsWithForecast())
 	}
-	return phases, err
+	phases := make([]int, len(r.Phases))
+	for number := range phases {
+		phases[number] = number
+	}
+	return phases, nil
 }
 
 // A Phase holds one phase's records. It is safe for concurrent use.

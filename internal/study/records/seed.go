@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
 )
 
 // WorstSeed is the word that asks for the seed behind a run's decision.
@@ -18,12 +20,21 @@ const WorstSeed = "worst"
 
 // DecidingSeed returns the seed behind a run's decision. What a trial has behind it decides nothing.
 func DecidingSeed(ctx context.Context, svc service.Service, run journal.Run) (uint64, error) {
+	return decidingIn(ctx, svc, run, "")
+}
+
+// decidingIn is DecidingSeed for a reader of one step's phase. If that is no go, it is the seed that makes it so.
+// Otherwise the run's seed shows who is heading for its trouble.
+func decidingIn(ctx context.Context, svc service.Service, run journal.Run, step string) (uint64, error) {
 	if len(run.Seeds) == 0 {
 		return run.Seed, nil
 	}
 	whole, err := svc.Report(ctx, run.Name)
 	if err != nil {
 		return 0, err
+	}
+	if own := whole.RulingFor(step, run.Behind()); own.Decision != report.Go && own.Margin != nil {
+		return own.Seed, nil
 	}
 	return whole.RulingFrom(run.Behind()).Seed, nil
 }
@@ -35,13 +46,12 @@ func DecidingFirst(ctx context.Context, svc service.Service, run journal.Run) ([
 	return slices.Insert(others, 0, deciding), err
 }
 
-// OnSeed returns the run that holds another's records on one of its seeds: that run itself, or one of its twins.
-// The seed is a number or WorstSeed, for which "" stands too.
-func OnSeed(ctx context.Context, svc service.Service, run journal.Run, seed string) (journal.Run, error) {
+// onSeed returns the run that holds another's records on one of its seeds: that run itself, or one of its twins.
+func onSeed(ctx context.Context, svc service.Service, run journal.Run, seed, step string) (journal.Run, error) {
 	number, err := strconv.ParseUint(seed, 10, 64)
 	switch {
 	case seed == "" || strings.EqualFold(seed, WorstSeed):
-		number, err = DecidingSeed(ctx, svc, run)
+		number, err = decidingIn(ctx, svc, run, step)
 	case err != nil || !run.HasSeed(number):
 		err = fault.BadInputf("run %s has no seed %s", run.Name, input.Quote(seed)).
 			WithFix("use %s, or one of %s", WorstSeed, ListSeeds(run.AllSeeds()))
@@ -62,17 +72,39 @@ type Choice struct {
 	Summary journal.SavedLog `json:"summary,omitzero"`
 }
 
-// Choose takes a seed as OnSeed does.
-func Choose(ctx context.Context, svc service.Service, run journal.Run, seed string) (Choice, error) {
+// Choose picks the records that every interface shows. The seed is a number or WorstSeed, for which "" stands too.
+// The step is empty, unless only its phase will be read.
+func Choose(ctx context.Context, svc service.Service, run journal.Run, seed, step string) (Choice, error) {
 	whole, err := service.Shown(ctx, svc, run)
 	if err != nil {
 		return Choice{}, err
 	}
-	twin, err := OnSeed(ctx, svc, whole, seed)
+	twin, err := onSeed(ctx, svc, whole, seed, step)
 	if err != nil || twin.Name == whole.Name {
 		return Choice{Run: whole, Whole: whole}, err
 	}
 	return Choice{Run: twin.Following(whole), Whole: whole}, nil
+}
+
+// ChooseFigures picks the figures that every interface shows of a run's report. It takes a seed as Choose does, but
+// the worst for a step is the one that comes nearest to that phase's limits, even in a go.
+func ChooseFigures(
+	ctx context.Context, svc service.Service, run journal.Run, whole report.Report, seed, step string,
+) (Choice, report.Report, error) {
+	if seed == "" || strings.EqualFold(seed, WorstSeed) {
+		seed = strconv.FormatUint(whole.RulingFor(step, run.Behind()).Seed, 10)
+	}
+	chosen, err := Choose(ctx, svc, run, seed, step)
+	if err != nil || chosen.Name == run.Name {
+		return chosen, whole, err
+	}
+	other, err := svc.Report(ctx, chosen.Name)
+	if err != nil || len(other.Phases) != len(whole.Phases) || len(other.Forecast) < len(whole.Forecast) {
+		return Choice{Run: run, Whole: run}, whole, err // The run has just moved on.
+	}
+	other.Forecast = other.Forecast[:len(whole.Forecast)] // A seed's run forecasts a rehearsal too.
+	whole.Outlook = cmp.Or(whole.Outlook, other.Outlook)
+	return chosen, whole.WithFiguresOf(other), nil
 }
 
 // SummaryIn returns the last summary of the lacks in the run's saved logs, or the zero SavedLog.
@@ -92,7 +124,7 @@ func ChoosePair(ctx context.Context, svc service.Service, a, b journal.Run, seed
 	}
 	for i, run := range []journal.Run{a, b} {
 		if err == nil {
-			pair[i], err = Choose(ctx, svc, run, seed)
+			pair[i], err = Choose(ctx, svc, run, seed, "")
 		}
 	}
 	return pair, err
