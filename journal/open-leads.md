@@ -95,7 +95,6 @@ It has about 180,500 lines, and should have under 175,000. A search for unreacha
 - `TestSkippingChangesNothingInLongOverload` finds too few failures from case 77000000 with 6,000 cases. No record differed.
 - `TestApprovals` once had four undue refusals at a load of 180, and its record was lost. [Its opening had probably run out of time](trying-gate.md).
 - `TestWithholdingAnyLifeGivesNoBetterVerdict` complains of about one case in 200. All that were traced are [the generator's](withheld-lives.md). 7100190 and 7100736 were not.
-- `TestMovingTheStartChangesNoRecord` fails 7 of 250 cases from 5500000. Each has a resolver with `repair_after` that is seen with no key of the plan, and the start changes its time in doubt. In 5500098 and 5500106 it validates from one start and is `unknown` from the other. The cause was not traced.
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.

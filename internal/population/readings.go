@@ -43,7 +43,7 @@ func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyse
 			add(r.stuckFrom(b), keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
 		}
 		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
-		since, had := int64(0), r.timeline.InitialSigners
+		since, had := keyset.Always, r.timeline.InitialSigners
 		if n := len(b.SeenBefore); n > 0 && b.SeenBefore[n-1].Observed {
 			had, _ = b.SeenBefore[n-1].Shown()
 			since = b.SeenBefore[n-1].At

@@ -704,6 +704,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [storm-behind-caches-was-undecided](storm-behind-caches-was-undecided.md) | A storm behind 300 caches was `undecided`, although it fails nearly everybody |
 | [stray-date-hid-a-jump](stray-date-hid-a-jump.md) | One packet with a wrong date hid a jump |
 | [stream-began-within-a-message](stream-began-within-a-message.md) | A TCP stream was taken to begin with a query |
+| [stuck-reading-went-by-the-start](stuck-reading-went-by-the-start.md) | A stuck reading of a look went by the plan's start |
 | [studies-hide-what-go-rests-on](studies-hide-what-go-rests-on.md) | `sweep`, `remedy` and the Go API gave a `go` without its promises and assumptions |
 | [studies-keep-quiet](studies-keep-quiet.md) | `remedy` and `size` left out what their answers rest on |
 | [successors-test-raced-its-relay](successors-test-raced-its-relay.md) | The test of a successor's work counted a range of the lost leader |

@@ -45,11 +45,11 @@ func (b *Behaviour) StandForAnything() {
 // StandsForAnything reports whether it is the forecast of an opaque row without candidates.
 func (b *Behaviour) StandsForAnything() bool { return b.WasOpaque && b.LossPPB == draw.Billion }
 
-// StickTo makes it one that has just some keys, and gets others only from its owner.
+// StickTo makes it one that has always had just some keys, and gets others only from its owner, after its last look.
 func (b *Behaviour) StickTo(keys keyset.Keys) {
-	b.SetObservation(Observation{Anchors: keys})
+	b.SetObservation(Observation{At: b.ObservedAt, Anchors: keys, Observed: true})
 	b.Updates, b.AnchorRefresh = Manual, AnchorRefresh{}
-	b.SeenBefore, b.Installs = nil, nil
+	b.SeenBefore, b.Installs = []Observation{{At: keyset.Always, Anchors: keys}}, nil
 }
 
 // RunsIn returns for how much of a span it runs, since the last mend before its last look that let it learn from

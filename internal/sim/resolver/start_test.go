@@ -164,6 +164,27 @@ func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
 	}
 }
 
+// It is seen without any key of the plan, so it may be stuck until its owner steps in, a week after that look.
+func TestTheOwnerOfAStuckResolverGoesByItsLook(t *testing.T) {
+	people := fmt.Sprintf("groups: [{name: g, count: 1, learned: [other], observed_at: %s, repair_after: 7d}]", date(4))
+	for start := range 10 {
+		text := fmt.Sprintf(propertyPlan, date(start), date(12),
+			"{publish: [A, B], sign: [A], published_since: {B: "+date(-1)+"}}", "{id: look, at: "+date(10)+"}")
+		if _, records := verdictsOf(t, text, people); records["look"][0].Verdict != verdict.Validates {
+			t.Errorf("from %s the verdict is %s", date(start), records["look"][0].Verdict)
+		}
+	}
+}
+
+// In each of these cases, a cache is seen before the later start without the key that signs.
+func TestTheStartChangesNoReadingOfALook(t *testing.T) {
+	for _, seed := range []uint64{5600270, 5600585, 5600880, 5601316} {
+		if err := compareStartsOf(t, seed, map[verdict.Verdict]int{}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // period returns one that begins before a start, and ends before it or on its first day.
 func (d dice) period(start int) string {
 	from := d.between(1, start-1)
