@@ -102,20 +102,16 @@ func (w *World) SignalRows(signals Set) (rows []value.Row) {
 // MayUndercutSignals reports whether a change can have taken a key from what a resolver was seen with before one of its
 // signals. added has the new facts, unless any was retracted.
 func (w *World) MayUndercutSignals(is Record, added Set, retracts bool) bool {
-	undercut := func(by *Fact) bool {
-		return slices.ContainsFunc(is.Facts, func(f Fact) bool {
-			if !f.isSignal() || f.Retracted || by == nil {
-				return f.isSignal() && !f.Retracted
+	return slices.ContainsFunc(is.Facts, func(signal Fact) bool {
+		undercuts := func(by Fact) bool {
+			if !by.isLook() || by.isSignal() || by.isDated() && by.Dates.upTo(signal.Dates.Last()) == "" {
+				return false
 			}
-			shown, _ := w.anchors(f.Value)
-			isEarlier := !by.isDated() || by.Dates.upTo(f.Dates.Last()) != ""
-			return isEarlier && w.ofPlan(shown)&^w.newLook(event{}, by.Value, by.With).trusted != 0
-		})
-	}
-	if retracts {
-		return undercut(nil)
-	}
-	return slices.ContainsFunc(added, func(f Fact) bool { return f.isLook() && !f.isSignal() && undercut(&f) })
+			shown, _ := w.anchors(signal.Value)
+			return w.ofPlan(shown)&^w.newLook(event{}, by.Value, by.With).trusted != 0
+		}
+		return signal.isSignal() && !signal.Retracted && (retracts || slices.ContainsFunc(added, undercuts))
+	})
 }
 
 // Reweighed returns the facts of a record whose address is shared, with its signals as they count after a change.

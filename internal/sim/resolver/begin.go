@@ -69,7 +69,7 @@ func (r *Resolver) applyOldDates(until int64) {
 func (r *Resolver) makeFirstState(born int64) {
 	r.life.born = true
 	r.freezeIfReadOnly(born)
-	if r.automatic {
+	if r.tracksKeys() {
 		set := r.learnable(r.World.Sets[r.World.SetAt(r.World.Origin-1)])
 		shipped := r.store.Trusted
 		r.store.Observe(&set, true, dawn)

@@ -188,7 +188,7 @@ func (r *Resolver) keepsExpired(now int64, trouble verdict.Cause) bool {
 
 // outlivesSignatures reports whether it may serve a set until the TTL ends (keeps_expired_set, repeats_reply_for).
 func (r *Resolver) outlivesSignatures() bool {
-	return (r.profile.KeepsExpiredSet || r.profile.RepeatsReplyFor > 0) && !r.automatic
+	return (r.profile.KeepsExpiredSet || r.profile.RepeatsReplyFor > 0) && !r.tracksKeys()
 }
 
 // hasSeveralServers reports whether it may ever have another server to ask after a bogus reply.

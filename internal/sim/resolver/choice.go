@@ -290,7 +290,7 @@ func (r *Resolver) worth(got *reply, now int64) worth {
 
 // revokesAnchor reports whether a reply takes a key from those that the resolver trusts (RFC 5011 section 2.1).
 func (r *Resolver) revokesAnchor(got *reply, worth worth) bool {
-	heeds := r.automatic || r.profile.StaticDropsRevoked
+	heeds := r.tracksKeys() || r.profile.StaticDropsRevoked
 	believes := worth == valid || worth == untrusted && !r.profile.RevocationNeedsOtherSigner
 	return heeds && believes && r.World.Sets[got.set].Revoked&r.store.Trusted != 0
 }

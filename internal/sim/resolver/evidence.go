@@ -94,7 +94,7 @@ func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
 // observeUnobserved shows a fetched set to the anchors that it has before they are observed.
 func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	set := &r.World.Sets[got.set]
-	if r.automatic {
+	if r.tracksKeys() {
 		seen := r.learnable(*set)
 		r.observe(kind, &seen, got.timely, now)
 		if kind == Probe && got.timely && r.store.Verifies(set) {
@@ -142,7 +142,7 @@ func (r *Resolver) mayKeep() keyset.Keys {
 	switch {
 	case !r.evidence.awaited:
 		return ^keyset.Keys(0)
-	case r.automatic && r.observedKeys()&^(r.World.InitialSigners|r.World.OtherKey()) != 0 &&
+	case r.tracksKeys() && r.observedKeys()&^(r.World.InitialSigners|r.World.OtherKey()) != 0 &&
 		r.behaviour.Observation(r.lookBy(r.looks.next)).HasLearned:
 		return r.observedKeys() | r.World.InitialSigners
 	}
@@ -205,7 +205,7 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 // with what only a probe or a repair could have brought, the next is somewhere in its cycle, unless
 // the look dates a probe.
 func (r *Resolver) adoptEvidence(now int64) {
-	probing, trusted := r.automatic && !r.store.Off, r.store.Trusted
+	probing, trusted := r.tracksKeys() && !r.store.Off, r.store.Trusted
 	refuted := r.passObservation(now)
 	if r.store.Timed() || r.behaviour.ClockSetAfter > 0 { // Then it matters since when it has had each key.
 		r.particular()
@@ -218,7 +218,7 @@ func (r *Resolver) adoptEvidence(now int64) {
 		return
 	}
 	switch {
-	case !r.automatic || r.store.Off:
+	case !r.tracksKeys() || r.store.Off:
 	case r.probeSeen() != keyset.Always && (!probing || probe.Due != keyset.Never): // It may have stalled since.
 		r.resumeProbes(now, set)
 	case !probing || probe.Due == keyset.Never && r.store.Trusted&^trusted != 0:
@@ -303,7 +303,7 @@ func (r *Resolver) takeObserved(now int64) {
 	}
 	r.life.fetched = r.mayBeFetched(i)
 	r.seed()
-	if r.automatic && (r.life.born || o.HasLearned) {
+	if r.tracksKeys() && (r.life.born || o.HasLearned) {
 		trusted &= r.mayKeep()
 		stored := trusted
 		if accepted == 0 && r.life.born {

@@ -169,7 +169,7 @@ func (r *Resolver) conclude(kind Event, now int64, got *reply) {
 	}
 	recovered := trouble == verdict.NoCause && r.cache.trouble != verdict.NoCause
 	r.hold(now, got, trouble, r.lifetime(now, got, trouble))
-	if recovered && r.automatic && r.profile.ClientFetchesAreSeen && !r.store.Off {
+	if recovered && r.tracksKeys() && r.profile.ClientFetchesAreSeen && !r.store.Off {
 		r.scheduleProbe(now, r.refreshInterval(now, got), true)
 	}
 }

@@ -20,7 +20,7 @@ const (
 )
 
 func (r *Resolver) jitterAsCache() jitter {
-	switch jitters := r.automatic && r.profile.ProbeJitterPPB != 0; {
+	switch jitters := r.tracksKeys() && r.profile.ProbeJitterPPB != 0; {
 	case jitters && len(r.Upstreams) == 0:
 		return untilProbe
 	case jitters, r.forwarding.above.Jitter != noJitter:

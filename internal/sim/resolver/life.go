@@ -218,9 +218,9 @@ func (r *Resolver) install(install population.Install) {
 		u.sighting, u.planned = sighting{}, false
 	}
 	switch {
-	case !r.life.born && (r.store.Seeded() || !r.automatic):
+	case !r.life.born && (r.store.Seeded() || !r.tracksKeys()):
 		r.seed()
-	case r.automatic && r.profile.InstallsReseed:
+	case r.tracksKeys() && r.profile.InstallsReseed:
 		r.storeKeys(install.Anchors & r.mayKeep())
 	}
 }
@@ -346,7 +346,7 @@ func (r *Resolver) canStart(now int64) bool {
 
 // fetchFirst fills an empty cache.
 func (r *Resolver) fetchFirst(now int64) {
-	if r.automatic && !r.store.Off {
+	if r.tracksKeys() && !r.store.Off {
 		r.fetch(Probe, now)
 	} else {
 		r.fetch(Refetch, now)
@@ -375,19 +375,19 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.forwarding.stranding = stranding{}
 		r.seed()
 		r.doubtFetched()
-	case !r.automatic || r.profile.StatelessUntilVerified && (r.store.Seeded() || r.store.Empty()):
+	case !r.tracksKeys() || r.profile.StatelessUntilVerified && (r.store.Seeded() || r.store.Empty()):
 		r.seed()
 	case r.life.frozen != nil:
 		r.store = *r.life.frozen
 	}
 	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
 	r.blame.missed &^= r.blame.forgotten
-	if r.automatic {
+	if r.tracksKeys() {
 		r.watchHoldDowns(now)
 		r.store.Restart(r.clock.elapsed(now))
 		r.miss(known &^ r.store.Pending) // It had not stored them, nor begun to learn them.
 	}
-	if trusted := r.store.Trusted; r.automatic && (r.life.clockSetAt != keyset.Never || r.life.setBack) {
+	if trusted := r.store.Trusted; r.tracksKeys() && (r.life.clockSetAt != keyset.Never || r.life.setBack) {
 		r.particular() // A Shape does not tell when each key was accepted.
 		r.store.StartBehind(r.clock.elapsed(now), r.clock.whenSet(r.heldSince(now)))
 		r.blame.setBack |= trusted &^ r.store.Trusted

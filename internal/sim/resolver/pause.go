@@ -29,7 +29,7 @@ func (r *Resolver) beginPause(now int64) {
 		return
 	}
 	r.pause.since = now
-	if !r.automatic {
+	if !r.tracksKeys() {
 		return
 	}
 	if r.behaviour.State == population.Lost {
@@ -69,7 +69,7 @@ func (r *Resolver) endPause(now int64) {
 	} else if p.stored != nil {
 		r.repeatChanges(p.since)
 	}
-	if r.automatic && doubted {
+	if r.tracksKeys() && doubted {
 		r.assumeTheWorse(image, now)
 	}
 }

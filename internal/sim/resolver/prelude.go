@@ -107,7 +107,7 @@ func (r *Resolver) LongestLeap(kind Event, s *Shape) int32 {
 
 // keepRunning fills the cache of a daemon that has been running for ever.
 func (r *Resolver) keepRunning(now int64) {
-	if !r.automatic || r.behaviour.State == population.Lost && r.schedules.install > 0 {
+	if !r.tracksKeys() || r.behaviour.State == population.Lost && r.schedules.install > 0 {
 		r.seed()
 	}
 	r.life.crashed = !r.canStart(now)

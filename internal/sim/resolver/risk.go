@@ -177,7 +177,7 @@ func (r *Resolver) mayGet(kind offerKind, answer *UpstreamAnswer, got *reply) bo
 		return r.disablesChecking() &&
 			(!r.profile.AsksWithoutCDFirst || r.forwarding.metError || r.forwarding.mayReject)
 	case repeatedSet:
-		return r.automatic
+		return r.tracksKeys()
 	case servfailUnlessCD:
 		return !r.disablesChecking()
 	case timeoutOverTCP:

@@ -180,7 +180,7 @@ func (r *Resolver) offerTimeouts(path relayPath, now int64) {
 // wholeTTL returns the longest TTL that a cache gives with RRSIGs that expire sooner, if it may drop that set before a
 // cache below it does. One with fixed anchors does so only by starting again.
 func (r *Resolver) wholeTTL() int32 {
-	if p := r.profile; p.KeepsExpiredSet && !r.store.Off && (r.automatic || r.startedOverExpiringSet()) {
+	if p := r.profile; p.KeepsExpiredSet && !r.store.Off && (r.tracksKeys() || r.startedOverExpiringSet()) {
 		return int32(p.CappedTTL(math.MaxInt32))
 	}
 	return 0

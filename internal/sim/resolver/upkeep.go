@@ -179,12 +179,12 @@ func (r *Resolver) refresh(now int64) bool {
 	}
 	keys := set.Published | r.anchorsNewerThan(set, now)
 	r.evidence.unsure = unsure{}
-	if r.automatic && r.forwarding.above.Doubt == verdict.Opaque && r.store.Trusted&^set.Revoked == 0 {
+	if r.tracksKeys() && r.forwarding.above.Doubt == verdict.Opaque && r.store.Trusted&^set.Revoked == 0 {
 		r.evidence.unsure = unsure{begun: keys, opaque: true} // That cache may have shown it the revocation first.
 	}
 	r.store.Seed(r.profile, r.supported, keys, false)
 	r.store.Resume()
-	if !r.automatic && b.State != population.Lost {
+	if !r.tracksKeys() && b.State != population.Lost {
 		r.life.image = keys // Static anchors have no other place to be kept in.
 	}
 	r.refreshes++

@@ -114,7 +114,7 @@ func (r *Resolver) lacksAlgorithm(anchors keyset.Keys, set *keyset.KeySet) bool 
 // observe applies RFC 5011 section 4 to a fetched set (client_fetches_are_seen, learns_only_what_it_writes).
 func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int64) {
 	switch {
-	case !r.automatic:
+	case !r.tracksKeys():
 		if timely {
 			r.store.DropRevoked(set)
 		}
