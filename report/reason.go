@@ -165,7 +165,7 @@ func (b Basis) With(other Basis) Basis {
 
 // Caveats returns the sentences that belong beside the decision, wherever that is shown.
 func (r Report) Caveats() []string {
-	var caveats []string
+	caveats := slices.Clone(r.Scope)
 	if r.Outlook != nil {
 		caveats = append(caveats, r.Outlook.String())
 	}

@@ -29,6 +29,8 @@ type Report struct {
 	Signals *Signals `json:"signals,omitempty"`
 	// Watch is what stands of the saved looks at the real root.
 	Watch Watch `json:"watch,omitempty"`
+	// Scope has a sentence for each way in which a trial or a screen falls short of what it was made from.
+	Scope []string `json:"scope,omitempty"`
 	// EarlierModel is the model that sealed these reports, unless that is this release's.
 	EarlierModel string `json:"earlier_model,omitempty"`
 	// Overdue lists the steps of a real rollover whose day has passed when the report is read. No seal covers it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,11 +71,15 @@ func parseSeedCount(text string) (int, error) {
 }
 
 func drawSensitivity(s *screen, result *sensitivity.Result) {
-	s.line(strong("Run "+result.Run), ": ", decisionCell(result.Decision),
+	title := "Run " + result.Run
+	if result.From != "" {
+		title += ", from " + result.From + " on"
+	}
+	s.line(strong(title), ": ", decisionCell(result.Decision),
 		fmt.Sprintf(", with %s (%s) failing in its worst minute",
 			display.Plural(result.WorstUsers, "user"), display.Percent(result.WorstUsers, result.Users)))
 	s.textf("%s", result.OnChance())
-	drawPremises(s, result.Premises())
+	drawPremises(s, slices.Concat(result.Scope, result.Premises()))
 	for _, e := range display.First(result.Effects, effectsShown) {
 		verdict := faint(e.Verdict())
 		if e.Turn != nil {

@@ -75,10 +75,14 @@ func (b brief) Assumptions() []string {
 			strings.Join(report.Ranked(unknown.UnknownCauses), ", ")))
 	}
 	if b.Sensitivity != nil {
+		var from string
+		if b.Sensitivity.From != "" {
+			from = " from " + b.Sensitivity.From + " on"
+		}
 		for _, e := range b.Sensitivity.Effects {
 			if e.Turn != nil {
-				all = append(all, fmt.Sprintf("%s is taken to be %s. At %s the decision would be %s.",
-					e.Label(), e.Value, e.Turn.Value, e.Turn.Decision))
+				all = append(all, fmt.Sprintf("%s is taken to be %s. At %s the decision%s would be %s.",
+					e.Label(), e.Value, e.Turn.Value, from, e.Turn.Decision))
 			}
 		}
 	}

@@ -77,6 +77,15 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 	if err != nil {
 		return nil, err
 	}
+	origin, err := service.Bearer(ctx, svc, v.Run.MadeFrom())
+	if err != nil {
+		return nil, err
+	}
+	if v.Run.MadeFrom().IsGone(origin) {
+		v.Run.ParentDeleted = v.Run.Parent != ""
+	} else {
+		v.Origin = origin.Name
+	}
 	v.whole, err = svc.Report(ctx, run.Name)
 	if err != nil {
 		return nil, err

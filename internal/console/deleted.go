@@ -44,8 +44,11 @@ func (p *pages) orDeleted(ctx context.Context, name string, cause error) error {
 // A deletion is the question before a rehearsal or a sweep is deleted.
 type deletion struct {
 	Name string
-	// Swept counts the runs of a sweep.
-	Swept int
+	// Swept is set for a sweep. Of its runs, its Own go with it, and the Staying are adopted or in another sweep.
+	Swept        bool
+	Own, Staying int
+	// Sweeps are those that have a run.
+	Sweeps []string
 	// Since is the journal's version when the question was asked.
 	Since   uint64
 	Refusal error
@@ -54,10 +57,14 @@ type deletion struct {
 func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, error) {
 	d := deletion{Name: form.Get("name")}
 	run, err := p.svc.Run(ctx, d.Name)
+	d.Sweeps = run.Sweeps
 	switch {
 	case fault.KindOf(err) == fault.NotFound:
 		if runs, listErr := p.runsOfSweep(ctx, d.Name); len(runs) > 0 || listErr != nil {
-			d.Swept, err = len(runs), listErr
+			stays := func(run journal.Run) bool { return !run.Background || len(run.Sweeps) > 1 }
+			d.Own = len(slices.DeleteFunc(runs, stays))
+			d.Staying = len(runs) - d.Own
+			d.Swept, err = true, listErr
 		}
 	case err == nil && form.Has("sweep"):
 		err = fault.Refusedf("a run has the name of the sweep %s", d.Name).WithFix("delete that run first")

@@ -33,6 +33,9 @@ func (v *view) Headlines() []*headline {
 	if present.Title == "Go" && v.Run.Saved < len(v.Plan.Steps) {
 		present.Title += " so far"
 	}
+	if present.Class == "good" && v.Run.ScreenOf() != "" {
+		present.Class, present.Title = "quiet", "Passed the screen"
+	}
 	if len(v.Report.Forecast) == 0 {
 		return []*headline{present}
 	}

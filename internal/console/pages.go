@@ -163,12 +163,6 @@ func onceReported(build builder) builder {
 }
 
 func (p *pages) overview(ctx context.Context, v *view, query request) (page, error) {
-	if name := cmp.Or(v.Run.Origin.Run, v.Run.Parent); name != "" { // An earlier release gave only a Parent.
-		// Whatever has taken a deleted run's name is younger than that run's trials.
-		if origin, err := p.svc.Run(ctx, name); err == nil && origin.Created < v.Run.Created {
-			v.Origin = name
-		}
-	}
 	if query.refusal != nil {
 		return page{}, query.refusal
 	}

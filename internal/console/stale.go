@@ -18,10 +18,7 @@ func digest(shown ...any) string {
 	return journal.Hash(data)[:16]
 }
 
-// stateOf covers all that a form or a study takes from a run.
-func stateOf(run journal.Run) string {
-	return digest(run.Created, run.Inputs, run.AllSeeds(), run.Past())
-}
+func stateOf(run journal.Run) string { return run.Stamp().State }
 
 func isStale(form url.Values, state string) bool { return form.Has("of") && form.Get("of") != state }
 

@@ -38,6 +38,8 @@ func keptStudies(ctx context.Context, svc service.Service, run journal.Run) (s s
 // draw lays out the charts.
 func (s *studies) draw(v *view) {
 	if s.effects != nil {
+		s.effects = new(*s.effects)
+		s.effects.NotePast(v.Run) // An earlier release did not.
 		s.Sensitivity = newTornado(s.effects, v.limits())
 	}
 }

@@ -13,22 +13,27 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
 // A sweepView is the runs of one sweep. A sweep keeps nothing else, so all is worked out from those.
 type sweepView struct {
-	// Of names the run that was swept, if it was one.
-	Name, Of string
-	// Asked counts the variants that should be there, and Past is set if some phases are over.
+	Name string
+	// Of names the run that was swept, if it was one, and Scope says how the sweep falls short of that.
+	Of    string
+	Scope []string
+	// Asked counts the variants that should be there.
 	Asked    int
-	Past     bool
 	Search   search
 	Variants []*variant
 	// Step is the first whose date differs between them, if any does.
 	Step  string
 	Basis report.Basis
+
+	origin journal.Origin
+	seeds  []uint64
 }
 
 // A variant is the runs that differ only in their seeds.
@@ -43,6 +48,8 @@ type variant struct {
 	plan *plan.Plan
 	// attended is set while this console is at work on the sweep. Otherwise perhaps nobody is.
 	attended bool
+	// aside is added to a go that is not one of the swept run as it stands.
+	aside string
 }
 
 // A harm is the users failing in the worst minute. It is Partial if a report is missing, or the play ended early.
@@ -94,6 +101,11 @@ func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request)
 		}
 	}
 	s.group(runs)
+	now, err := service.Bearer(ctx, p.svc, s.origin)
+	if err != nil {
+		return err
+	}
+	s.compareWith(now)
 	const inFlight = 8
 	err = parallel.Limited(ctx, len(s.Variants), inFlight, func(ctx context.Context, i int) error {
 		return p.describe(ctx, s.Variants[i])
@@ -121,9 +133,29 @@ func (s *sweepView) group(runs []journal.Run) {
 			v.Variant = own
 		}
 		v.Runs = append(v.Runs, run)
-		s.Of, s.Asked = cmp.Or(s.Of, own.Of), max(s.Asked, own.Variants)
-		s.Past = s.Past || run.Past() > 0
+		s.Asked, s.seeds = max(s.Asked, own.Variants), append(s.seeds, run.Seed)
+		if own.Of != "" {
+			s.origin = own.MadeFrom()
+		}
+		if run.Past() > 0 {
+			s.Scope = run.PastLeftOut()
+		}
 		s.Basis = s.Basis.With(run.Basis)
+	}
+}
+
+// compareWith takes the run that has the swept one's name now.
+func (s *sweepView) compareWith(now journal.Run) {
+	if len(s.Variants) > 0 && len(s.Variants[0].Runs) < s.Variants[0].Seeds {
+		s.seeds = append(s.seeds, now.AllSeeds()...) // Those may yet come, and until then no variant is a go.
+	}
+	s.Of, s.Scope = s.origin.Label(now), append(s.origin.Scope(now, s.seeds), s.Scope...)
+	for _, v := range s.Variants {
+		if s.Of != s.origin.Run {
+			v.aside = ", for the run as it was"
+		} else if s.Of != "" && len(now.SeedsBeyond(s.seeds)) > 0 {
+			v.aside = ", but not tried on all of the run's seeds"
+		}
 	}
 }
 
@@ -184,6 +216,9 @@ func (v *variant) Standing() standing {
 	if worst.Class == "good" && len(v.Runs) < v.Seeds {
 		return standing{badge: badge{"quiet", "incomplete"}}
 	}
+	if worst.Class == "good" {
+		worst.Where += v.aside
+	}
 	return worst
 }
 
@@ -229,18 +264,21 @@ func (s *sweepView) Chart() *chart.Chart {
 
 // A listedSweep is one in the list of runs.
 type listedSweep struct {
-	Name   string
-	Runs   int
-	Latest journal.Run
+	Name, Of string
+	Runs     int
+	Latest   journal.Run
 }
 
 // sweepsAmong returns the one with the newest run first.
 func sweepsAmong(runs []journal.Run) (sweeps []listedSweep) {
+	byName := service.ByName(service.ShownAmong(runs))
 	for _, run := range slices.Backward(runs) {
 		for _, name := range run.Sweeps {
 			i := slices.IndexFunc(sweeps, func(s listedSweep) bool { return s.Name == name })
 			if i < 0 {
-				i, sweeps = len(sweeps), append(sweeps, listedSweep{Name: name, Latest: run})
+				of := run.Variants[name].MadeFrom()
+				i = len(sweeps)
+				sweeps = append(sweeps, listedSweep{Name: name, Of: of.Label(byName[of.Run]), Latest: run})
 			}
 			sweeps[i].Runs++
 		}

@@ -9,12 +9,12 @@ import (
 	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/internal/study/whatif"
 	"halvard.example/rollcall/plan"
@@ -42,7 +42,7 @@ func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
 		Run: run, Steps: p.StepIDs()[run.Past():], Step: cmp.Or(form.Get("step"), run.Ruling().Step),
 		MoveLater: form.Has("along") || !form.Has("seeds"),
 		Dates:     field("dates", "Its dates", "+0d..+90d/30d"), Vary: field("vary", "Also vary", ""),
-		Seeds: field("seeds", "Seeds", records.ListSeeds(run.AllSeeds())), Draws: field("draws", "Draws", ""),
+		Seeds: field("seeds", "Seeds", display.Seeds(run.AllSeeds())), Draws: field("draws", "Draws", ""),
 	}
 	f.Dates.Blank, f.Vary.Blank = "as planned", "zone.dnskey_ttl=24h,48h"
 	f.Draws.Blank = "every combination"
@@ -125,7 +125,7 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 	if err != nil {
 		return "", err
 	}
-	asked := []any{run.Created, run.Past(), run.Population, seeds}
+	asked := []any{run.Stamp(), seeds}
 	for _, v := range variants {
 		asked = append(asked, v.Settings, v.Plan)
 	}

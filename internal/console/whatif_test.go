@@ -184,7 +184,7 @@ func sweepIsStartedAndDeleted(t *testing.T, b tab, svc service.Service) {
 	demand(t, "the mistake", b.text(), "nothing was started", "soon")
 	b.retype("#dates", "+0d..+20d/20d")
 	forbid(t, "the corrected form", b.text(), "nothing was started", "soon")
-	b.retype("#seeds", "1..2")
+	b.retype("#seeds", "0..1")
 	b.fits("the sweep's form")
 	b.click("#start")
 	b.await("main:not(:has(#searching)) #variants", "a go on 2 of 2")

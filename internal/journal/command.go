@@ -112,7 +112,7 @@ type Register struct {
 	// Sweep names the sweep that a background run is part of, and Variant is what the run stands for in it.
 	Sweep   string  `json:"sweep,omitempty"`
 	Variant Variant `json:"variant,omitzero"`
-	// Origin is that of a new trial. A branch takes its own from its parent.
+	// Origin is that of a new trial. A branch takes the Run and the Past from its parent.
 	Origin Origin `json:"origin,omitzero"`
 }
 

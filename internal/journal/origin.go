@@ -14,7 +14,9 @@ const formatOrigins = 7
 type Origin struct {
 	Run string `json:"run,omitempty"`
 	// Past counts the first steps of the trial's plan that a real rollover had performed.
-	Past int `json:"past,omitempty"`
+	Past    int     `json:"past,omitempty"`
+	Trouble Trouble `json:"trouble,omitzero"`
+	Stamp   Stamp   `json:"stamp,omitzero"`
 }
 
 // A Variant is what a run stands for in one sweep. Another sweep may reach the same run by other settings.
@@ -25,7 +27,8 @@ type Variant struct {
 	// Screen is set if the run has those settings against a root that drops nothing.
 	Screen bool `json:"screen,omitempty"`
 	// Of names the run that was swept, unless the sweep began with files.
-	Of string `json:"of,omitempty"`
+	Of    string `json:"of,omitempty"`
+	Stamp Stamp  `json:"stamp,omitzero"`
 	// Variants and Seeds count those that were asked for together with this run.
 	Variants int `json:"variants"`
 	Seeds    int `json:"seeds"`
@@ -45,14 +48,16 @@ func (r Run) Past() int {
 }
 
 // AsOrigin returns the Origin of a trial that keeps the run's past.
-func (r Run) AsOrigin() Origin { return Origin{r.Name, r.Past()} }
+func (r Run) AsOrigin() Origin { return Origin{r.Name, r.Past(), r.Trouble(), r.Stamp()} }
 
 func (r Register) checkOrigin() error {
 	if past := r.Origin.Past; past < 0 || past >= len(r.Phases) || r.Actual && r.Origin != (Origin{}) {
 		return fault.BadInputf("the origin does not fit the run").
 			WithFix("give one only to a rehearsal, with no more past steps than its plan has")
 	}
+	state := r.Origin.Trouble.Step + string(r.Origin.Trouble.Decision) + r.Origin.Stamp.State + r.Variant.Stamp.State
 	return cmp.Or(checkLength("origin", r.Origin.Run+r.Variant.Of, 2*MaxNameBytes),
+		checkLength("origin", state, MaxNoteBytes),
 		checkLength("list of settings", r.Variant.Settings, MaxNoteBytes),
 		checkLength("list of ranges", r.Variant.Ranges+r.Variant.Places, MaxNoteBytes))
 }

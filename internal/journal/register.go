@@ -180,7 +180,7 @@ func (l *Ledger) branch(c Command) error {
 		amended = cmp.Or(l.ownerOf(parent), parent)
 	}
 	if c.Format >= formatOrigins {
-		b.Origin = Origin{parent.Name, min(amended.Past(), request.Shared)}
+		b.Origin.Run, b.Origin.Past = parent.Name, min(amended.Past(), request.Shared)
 	}
 	b.inheritTurns(amended)
 	b.inheritLosses(amended.losses)

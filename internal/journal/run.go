@@ -120,6 +120,8 @@ type Run struct {
 	Halted string `json:"halted,omitempty"`
 	// Overdue is set only in a list of runs, as that is read: see OverdueAt.
 	Overdue []report.Overdue `json:"overdue,omitempty"`
+	// ParentDeleted is also set only there, and on a page. Another run may have the Parent's name.
+	ParentDeleted bool `json:"parent_deleted,omitempty"`
 	// Deleted is set in the news of a run's deletion, which has only a name, a version and its Remains besides.
 	Deleted bool `json:"deleted,omitempty"`
 	// Studies holds the latest of each kind.

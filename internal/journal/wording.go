@@ -64,8 +64,12 @@ func (r Run) Kind() string {
 		return "seed of " + r.SeedOf
 	case r.Actual:
 		return "actual rollover"
+	case r.ParentDeleted:
+		return "branch of " + r.Parent + " (since deleted)"
 	case r.Parent != "":
 		return "branch of " + r.Parent
+	case r.ScreenOf() != "":
+		return "screen without overload"
 	}
 	return "rehearsal"
 }

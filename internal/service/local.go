@@ -79,8 +79,10 @@ func (l *Local) Runs(ctx context.Context) ([]journal.Run, error) {
 		return nil, err
 	}
 	runs, err := ledger.Runs()
-	for i := range runs {
-		runs[i].Overdue = runs[i].OverdueAt(time.Now())
+	byName := ByName(runs)
+	for i, run := range runs {
+		runs[i].Overdue = run.OverdueAt(time.Now())
+		runs[i].ParentDeleted = run.Parent != "" && run.MadeFrom().IsGone(byName[run.Parent])
 	}
 	return runs, err
 }

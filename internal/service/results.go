@@ -39,6 +39,11 @@ func (l *Local) report(ctx context.Context, run journal.Run) (report.Report, err
 	if err != nil {
 		return report.Report{}, err
 	}
+	origin, err := Bearer(ctx, l, run.MadeFrom())
+	if err != nil {
+		return report.Report{}, err
+	}
+	result.Scope = run.Scope(origin)
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model
 	}

@@ -80,16 +80,22 @@ func (l *Local) pastOf(ctx context.Context, run journal.Run, steps int) (journal
 	return l.store.Run(ctx, run.SeedOf)
 }
 
+// ByName indexes some runs.
+func ByName(runs []journal.Run) map[string]journal.Run {
+	byName := make(map[string]journal.Run, len(runs))
+	for _, run := range runs {
+		byName[run.Name] = run
+	}
+	return byName
+}
+
 // ShownAmong is Shown for each of a whole list of runs.
 func ShownAmong(runs []journal.Run) []journal.Run {
-	byName := map[string]int{}
-	for i, run := range runs {
-		byName[run.Name] = i
-	}
+	byName := ByName(runs)
 	shown := append([]journal.Run{}, runs...)
 	for i, run := range runs {
 		if owner, ok := byName[run.SeedOf]; ok {
-			shown[i] = run.Following(runs[owner])
+			shown[i] = run.Following(owner)
 		}
 	}
 	return shown

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -44,9 +45,26 @@ func (l *Local) keepStudy(ctx context.Context, request StudyRequest) (journal.Ru
 	})
 }
 
+// Bearer returns the run that has an origin's name now, as it is Shown. It is zero if none has.
+func Bearer(ctx context.Context, s Service, origin journal.Origin) (journal.Run, error) {
+	if origin.Run == "" {
+		return journal.Run{}, nil
+	}
+	run, err := s.Run(ctx, origin.Run)
+	if fault.KindOf(err) == fault.NotFound {
+		return journal.Run{}, nil
+	} else if err != nil {
+		return run, err
+	}
+	return Shown(ctx, s, run)
+}
+
 // KeepResult keeps the result of a search that began when the run stood as given.
 // A result that has more to keep than its own JSON shows gives that with a method ToKeep.
 func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, result any) error {
+	if now, err := Bearer(ctx, s, run.AsOrigin()); err != nil || now.Stamp() != run.Stamp() {
+		return cmp.Or[error](err, journal.ErrStale) // A namesake on other seeds may be in the same position.
+	}
 	if more, ok := result.(interface{ ToKeep() any }); ok {
 		result = more.ToKeep()
 	}

@@ -178,6 +178,11 @@ func (l *Local) branch(
 	}
 	branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
 	branch.Background, branch.Sweep = request.Background, request.Sweep
+	shown, err := Shown(ctx, l, parent)
+	if err != nil {
+		return journal.Run{}, err
+	}
+	branch.Origin = journal.Origin{Trouble: shown.Trouble(), Stamp: shown.Stamp()}
 	branch.Outline, err = l.outline(ctx, d, parent.Seed)
 	if err != nil {
 		return journal.Run{}, err

@@ -3,6 +3,7 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -134,4 +135,13 @@ func Command(arguments []string) string {
 		words = append(words, Argument(argument))
 	}
 	return strings.Join(words, " ")
+}
+
+// Seeds writes seeds as --seeds takes them.
+func Seeds(seeds []uint64) string {
+	last := len(seeds) - 1
+	if last > 1 && slices.IsSorted(seeds) && seeds[last]-seeds[0] == uint64(last) {
+		return fmt.Sprintf("%d..%d", seeds[0], seeds[last])
+	}
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(seeds), "[]"), " ", ",")
 }

@@ -3,11 +3,11 @@ package records
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
@@ -54,7 +54,7 @@ func onSeed(ctx context.Context, svc service.Service, run journal.Run, seed, ste
 		number, err = decidingIn(ctx, svc, run, step)
 	case err != nil || !run.HasSeed(number):
 		err = fault.BadInputf("run %s has no seed %s", run.Name, input.Quote(seed)).
-			WithFix("use %s, or one of %s", WorstSeed, ListSeeds(run.AllSeeds()))
+			WithFix("use %s, or one of %s", WorstSeed, display.Seeds(run.AllSeeds()))
 	}
 	twin := slices.Index(run.OtherSeeds(), number)
 	if err != nil || twin < 0 {
@@ -148,13 +148,4 @@ func sharedSeed(ctx context.Context, svc service.Service, a, b journal.Run) (str
 		}
 	}
 	return WorstSeed, nil
-}
-
-// ListSeeds writes seeds as --seeds takes them.
-func ListSeeds(seeds []uint64) string {
-	last := len(seeds) - 1
-	if last > 1 && slices.IsSorted(seeds) && seeds[last]-seeds[0] == uint64(last) {
-		return fmt.Sprintf("%d..%d", seeds[0], seeds[last])
-	}
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(seeds), "[]"), " ", ",")
 }

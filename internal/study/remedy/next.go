@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/base/display"
 )
 
 // Next returns the arguments of the command that takes up one of the Options: it
@@ -20,7 +20,7 @@ func (r *Result) Next(o *Option) []string {
 		return amend
 	}
 	if len(r.Seeds) > 0 {
-		return []string{"rehearse", path(0), "--population", path(1), "--seeds", records.ListSeeds(r.Seeds)}
+		return []string{"rehearse", path(0), "--population", path(1), "--seeds", display.Seeds(r.Seeds)}
 	}
 	return []string{"rehearse", path(0), "--population", path(1), "--seed", fmt.Sprint(r.Seed)}
 }

@@ -94,7 +94,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	defer s.ahead.end()
 	result := &Result{
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
-		Amendments: run.Amendments, Past: s.pastTrouble(), Options: []*Option{}, NotEnough: []Lever{},
+		Amendments: run.Amendments, Past: run.Trouble().Step, Options: []*Option{}, NotEnough: []Lever{},
 		Basis: s.base.Basis, SeedOf: run.SeedOf,
 	}
 	if len(run.Seeds) > 0 {
@@ -130,15 +130,6 @@ func (s *search) stop(ctx context.Context, result *Result) {
 		}
 	}
 	result.Closest = o
-}
-
-func (s *search) pastTrouble() string {
-	for _, phase := range s.run.Phases[:s.performed] {
-		if phase.Seal != nil && phase.Seal.Decision != report.Go {
-			return phase.Step
-		}
-	}
-	return ""
 }
 
 func (s *search) findOptions(ctx context.Context, result *Result, query Query) error {

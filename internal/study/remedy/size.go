@@ -29,6 +29,8 @@ type Sizing struct {
 	// Harm is at the least capacity. If none makes a go, it is at the most that was tried.
 	Harm
 	report.Basis
+	// Scope says what the decisions leave out.
+	Scope []string `json:"scope,omitempty"`
 	// Needed is the capacity at which nothing is dropped.
 	Needed []SiteCapacity `json:"needed"`
 	// CapacityFrom is when the sites change, unless at the plan's start.
@@ -81,7 +83,10 @@ func SizeAndTell(
 	}
 	defer s.ahead.end()
 	s.purse *= 4 // It has no other lever to pay for.
-	result := &Sizing{Run: run.Name, Seeds: run.AllSeeds(), Planned: s.harm(s.plan, s.base.own), Basis: s.base.Basis}
+	result := &Sizing{
+		Run: run.Name, Seeds: run.AllSeeds(), Planned: s.harm(s.plan, s.base.own),
+		Basis: s.base.Basis, Scope: run.PastLeftOut(),
+	}
 	z := &sizer{shrinking: s.newShrinking(s.base), result: result, found: found}
 	if err == nil {
 		err = z.find(ctx)
@@ -273,6 +278,9 @@ func (z *Sizing) Outcome() string {
 	}
 	return text
 }
+
+// Premises returns the sentences that belong beside its decisions.
+func (z *Sizing) Premises() []string { return slices.Concat(z.Scope, z.Basis.Premises()) }
 
 // Total sums the capacities of the sites.
 func (h Harm) Total() SiteCapacity {

@@ -134,7 +134,7 @@ func (s *search) effortFor(key inputs) journal.Effort {
 	switch {
 	case key == s.unchanged: // It has been computed.
 		return s.run.Effort
-	case s.past > s.performed || s.pastTrouble() != "": // A budget would end the play for what no longer counts.
+	case s.past > s.performed || s.run.Trouble().Step != "": // A budget would end the play for what is past.
 		return journal.Effort{NoBudget: true}
 	case s.strained && s.past == 0:
 		return journal.Effort{StopEarly: true}

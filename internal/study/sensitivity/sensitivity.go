@@ -32,8 +32,10 @@ type Result struct {
 	Run    string  `json:"run"`
 	Users  int64   `json:"users"`
 	Factor float64 `json:"factor"`
-	// Outcome is that of the run's whole plan as it stands.
+	// Outcome is that of the run as it stands, From a step on if it has a past. Scope says so in sentences.
 	Outcome
+	From  string   `json:"from,omitempty"`
+	Scope []string `json:"scope,omitempty"`
 	report.Basis
 	// Except names the causes that the plan's limits, and so the worst minutes, leave out.
 	Except []string `json:"except,omitempty"`

@@ -63,6 +63,7 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	}
 	s.seed, s.past = s.seeds[0], run.Past()
 	s.Result = &Result{Run: run.Name, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
+	s.NotePast(run)
 	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
 	if err != nil {
 		return nil, err

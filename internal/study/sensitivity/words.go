@@ -6,7 +6,15 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/journal"
 )
+
+// NotePast sets From and Scope.
+func (r *Result) NotePast(run journal.Run) {
+	if run.Past() > 0 {
+		r.From, r.Scope = run.Phases[run.Past()].Step, run.PastLeftOut()
+	}
+}
 
 // Label is the assumption's name without what every name has.
 func (e *Effect) Label() string { return strings.TrimPrefix(e.Name, "groups.") }

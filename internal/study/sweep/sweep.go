@@ -126,9 +126,9 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 		v := variants[i]
 		request := service.RehearseRequest{
 			Run: r.nameOf(v, r.Seeds[j], effort), Seed: r.Seeds[j], Effort: effort, Background: true,
-			Sweep: r.Name, Origin: journal.Origin{Past: r.Of.Past}, Variant: journal.Variant{
+			Sweep: r.Name, Origin: r.shared(), Variant: journal.Variant{
 				Settings: cmp.Or(describe(v.Settings), "as planned"), Along: v.along, Screen: v.screen,
-				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds),
+				Of: r.Of.Run, Stamp: r.Of.Stamp, Variants: len(distinct), Seeds: len(r.Seeds),
 				Drawn: v.drawn, Ranges: v.ranges, Places: v.places,
 			},
 		}
@@ -171,10 +171,15 @@ func (r *Runner) count() {
 	}
 }
 
+// shared is the part of the origin that a run keeps for all its sweeps.
+func (r *Runner) shared() journal.Origin {
+	return journal.Origin{Past: r.Of.Past, Trouble: r.Of.Trouble}
+}
+
 // nameOf covers all that a run is judged by, so that only sweeps which agree on that share it.
 func (r *Runner) nameOf(v *Variant, seed uint64, effort journal.Effort) string {
 	inputs := sha256.Sum256(
-		fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, effort, engine.Version, r.Of.Past))
+		fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, effort, engine.Version, r.shared()))
 	return fmt.Sprintf("sweep-%x", inputs[:6])
 }
 

@@ -83,7 +83,7 @@ func (t Trial) OwnName(ctx context.Context, svc service.Service, stem string) (s
 			return name, nil
 		}
 		same := run.Plan == t.Plan.Hash() && run.Population == resolvers && run.Model == jobs.Model
-		if err != nil || same && run.Past() == t.Of.Past() && slices.Equal(run.AllSeeds(), t.Of.AllSeeds()) {
+		if err != nil || same && run.Origin == t.Of.AsOrigin() && slices.Equal(run.AllSeeds(), t.Of.AllSeeds()) {
 			return name, err
 		}
 	}
