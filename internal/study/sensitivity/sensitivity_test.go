@@ -197,6 +197,8 @@ func TestARealRolloversPastDoesNotCount(t *testing.T) {
 	if result := must.Have(Find(t.Context(), scratch, run, usual)); result.Decision != report.Go ||
 		result.Effects[0].Turn == nil {
 		t.Errorf("it is %s, with %+v", result.Decision, result.Effects[0])
+	} else if result.From != "publish" || !strings.Contains(fmt.Sprint(result.Scope), "past was no-go at baseline") {
+		t.Errorf("it holds from %q on, and says %q", result.From, result.Scope)
 	}
 }
 

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,8 +91,23 @@ func ParseSeeds(text string) ([]uint64, error) {
 	return seeds, nil
 }
 
+// commaInNumber finds what reads better as a mark of thousands or decimals, which files may have, than as a list.
+// Something like 100,200 is a list.
+var commaInNumber = regexp.MustCompile(strings.Join([]string{
+	`\d,0\d`,                  // 1,000
+	`\d,\d{3},\d\d?,\d{3}\b`,  // 1,500,2,500
+	`\d,\d{3}\b.*, `,          // 1,500, 2000
+	`, .*\d,\d{3}\b`,          // 900, 1,500
+	`\d,\d{3}\.\.\d+,\d{3}\b`, // 1,200..300,500
+	`(^|[^\d.])\d+,\d+ ?%`,    // 0,5%
+}, "|"))
+
 // expandList returns the distinct values of a list, in order.
 func expandList(list string) ([]string, error) {
+	if commaInNumber.MatchString(list) {
+		return nil, fault.BadInputf("%s seems to have a comma within a number, but commas separate values",
+			input.Quote(list)).WithFix("write lists like 1000,10000 or 0%%,0.5%%")
+	}
 	var values []string
 	for item := range strings.SplitSeq(list, ",") {
 		more, err := expand(strings.TrimSpace(item))
@@ -114,22 +130,21 @@ func expandList(list string) ([]string, error) {
 type scale struct {
 	parse, parseStride func(string) (int64, error)
 	format             func(int64) string
-	// strides apply when the range gives none: a grid takes the first, and draws the first that gives enough values.
-	strides []string
+	// usual is the stride of a grid whose range gives none.
+	usual string
 }
-
-var timeStrides = []string{"1d", "1h", "1m", "1s"}
 
 var scales = []scale{
-	{input.ParseInt, input.ParseInt, func(n int64) string { return strconv.FormatInt(n, 10) }, []string{"1"}},
-	{parseDecimal, parseDecimal, formatDecimal, []string{"0.01", "0.001", "0.0001", "0.00001", "0.000001"}},
-	{input.ParseShare, input.ParseShare, input.FormatShare, []string{"1%", "0.1%", "0.01%", "0.001%", "0.0001%"}},
-	{parseShift, input.ParseDuration, formatShift, timeStrides},
-	{input.ParseDuration, input.ParseDuration, input.FormatDuration, timeStrides},
-	{parseUnix, input.ParseDuration, formatUnix, timeStrides},
+	{input.ParseInt, input.ParseInt, func(n int64) string { return strconv.FormatInt(n, 10) }, "1"},
+	{parseDecimal, parseDecimal, formatDecimal, "0.01"},
+	{input.ParseShare, input.ParseShare, input.FormatShare, "1%"},
+	{parseShift, input.ParseDuration, formatShift, "1d"},
+	{input.ParseDuration, input.ParseDuration, input.FormatDuration, "1d"},
+	{parseUnix, input.ParseDuration, formatUnix, "1d"},
 }
 
-// A span is a range of values. A grid takes them a stride apart, and draws a fine one.
+// A span is a range of values. A grid takes them a stride apart, and draws a fine one. Unless the range gives it, that
+// is the scale's unit: any rounder values would move the share of go by more than its interval allows for.
 type span struct {
 	scale
 	low, high, stride, fine int64
@@ -159,7 +174,7 @@ func expand(item string) ([]string, error) {
 func (s *span) isTooLong() bool { return (s.high-s.low)/s.stride >= MaxRehearsals }
 
 func parseSpan(item string) (*span, error) {
-	const fewestFine, widest = 20, 1 << 53
+	const widest = 1 << 53
 	const badStride = "its stride is not a positive value of the same kind"
 	notRange := func(cause string) error {
 		return fault.BadInputf("%s is not a range: %s", input.Quote(item), cause).
@@ -177,7 +192,11 @@ func parseSpan(item string) (*span, error) {
 			}
 			continue
 		}
-		if _, err := s.parseStride(strideText); hasStride && err != nil {
+		if !hasStride {
+			strideText = s.usual
+		}
+		stride, err := s.parseStride(strideText)
+		if err != nil || stride <= 0 {
 			cause = badStride // A later scale may read all three.
 			continue
 		}
@@ -187,20 +206,9 @@ func parseSpan(item string) (*span, error) {
 		if uint64(high-low) >= widest {
 			return nil, notRange("it is too wide")
 		}
-		strides := s.strides
+		found := &span{scale: s, low: low, high: high, stride: stride, fine: 1}
 		if hasStride {
-			strides = []string{strideText}
-		}
-		found := &span{scale: s, low: low, high: high}
-		for _, text := range strides {
-			stride, err := s.parseStride(text)
-			if err != nil || stride <= 0 {
-				return nil, notRange(badStride)
-			}
-			found.stride, found.fine = cmp.Or(found.stride, stride), stride
-			if (high-low)/stride >= fewestFine {
-				break
-			}
+			found.fine = stride
 		}
 		return found, nil
 	}

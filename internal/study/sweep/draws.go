@@ -40,7 +40,7 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 	combinations, places := make([][]Setting, count), make([][]string, count)
 	var ranges []string
 	for _, axis := range axes {
-		// A grid shows each value that it has tried. Draws would hide that 1,000..5,000 is a list: 1, 0 to 5, and 0.
+		// A grid shows each value that it has tried. Draws would hide that 1..5,500 is a list: 1 to 5, and 500.
 		if axis.span == nil && strings.Contains(axis.text, "..") {
 			return nil, fault.BadInputf("%s has both a range and a comma, which separates values", axis.Name).
 				WithFix("draw from one range or from a list, and write numbers like 1000 or 0.5")

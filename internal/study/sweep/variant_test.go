@@ -17,6 +17,9 @@ import (
 func TestValues(t *testing.T) {
 	for list, want := range map[string]string{
 		"1..3,7,2":                       "1 2 3 7",
+		"10,400,600,1200":                "10 400 600 1200",
+		"100, 200, 50":                   "100 200 50",
+		"0%,5%,0.25,1%":                  "0% 5% 0.25 1%",
 		"1%..2%/0.5%":                    "1% 1.5% 2%",
 		"0.5..1.5/0.5":                   "0.5 1 1.5",
 		"1..2/0.5":                       "1 1.5 2",
@@ -36,6 +39,38 @@ func TestValues(t *testing.T) {
 	for _, list := range []string{"", "1,,2", "5..1", "1..5/0", "1d..5%", "1..1001", "0s..200d/1s", "-9e18..9e18"} {
 		if _, err := expandList(list); fault.KindOf(err) != fault.BadInput {
 			t.Errorf("%q gives the error %v", list, err)
+		}
+	}
+}
+
+func TestACommaWithinANumberIsRefused(t *testing.T) {
+	for _, list := range []string{
+		"1,000", "1,000,10,000", "2,050", "1,500,2,500", "1,500, 2000", "900, 1,500", "1,000..5,000", "1,200..300,500",
+		"1..9000/1,000", "1,000d", "0,5%", "1%,1,5%", "1%..2%/0,5%", "0,05",
+	} {
+		_, seedsErr := ParseSeeds(list)
+		_, axisErr := ParseAxis("users=" + list)
+		for _, err := range []error{seedsErr, axisErr} {
+			if err == nil || !strings.Contains(err.Error(), "comma within a number") {
+				t.Errorf("%q gives the error %v", list, err)
+			}
+		}
+	}
+}
+
+// Whatever part of a range is a go, and whatever its scale, the interval holds that part.
+func TestTheIntervalOfDrawsHoldsTheShareOfTheRange(t *testing.T) {
+	for _, text := range []string{"49d..69d", "-10d..+10d", "2028-07-01..2028-07-21", "0%..20%", "0.2..0.4"} {
+		axis := must.Have(ParseAxis("guess=" + text))
+		s := axis.span
+		for seed, share := range []float64{0.002, 0.05, 0.5, 0.95, 0.998} {
+			var chances Chances
+			for _, choice := range axis.draw(MaxRehearsals, uint64(seed)) {
+				chances.Add(1, float64(must.Have(s.parse(axis.choice(choice)))-s.low) <= share*float64(s.high-s.low))
+			}
+			if share < chances.Low || chances.High < share {
+				t.Errorf("%s is a go for %v of it, but %s", text, share, chances)
+			}
 		}
 	}
 }
