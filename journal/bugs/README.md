@@ -28,6 +28,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-stand-in-seemed-stalled](a-stand-in-seemed-stalled.md) | A test's coordinator seemed to have stalled |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
+| [a-study-named-only-its-run](a-study-named-only-its-run.md) | A study named only its run |
+| [a-sweep-answered-another-question](a-sweep-answered-another-question.md) | A sweep answered another question than was asked |
 | [a-team-slowed-a-tiny-play](a-team-slowed-a-tiny-play.md) | A team of helpers slowed a tiny play |
 | [a-thin-margin-outran-the-search-for-luck](a-thin-margin-outran-the-search-for-luck.md) | A `go` rested on luck, under a margin that was thinner than the search |
 | [a-trail-kept-its-crowds](a-trail-kept-its-crowds.md) | A trail kept the crowds of its old phase |
