@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -12,7 +13,37 @@ type Halt struct {
 	// Version is that of the run as its leader knew it. A later one makes the halt void.
 	Version uint64 `json:"version"`
 	Reason  string `json:"reason"`
+	// Outgrown is set if it failed for want of memory. A Claim then lets it go on too.
+	Outgrown Memory `json:"outgrown,omitzero"`
 }
+
+// Memory holds a cluster's budgets, in bytes: the largest of a worker, the sum of the workers', and the leader's.
+type Memory struct {
+	Worker      int64 `json:"worker,omitempty"`
+	Workers     int64 `json:"workers,omitempty"`
+	Coordinator int64 `json:"coordinator,omitempty"`
+}
+
+// Exceeds reports whether it has more of anything that a run has outgrown. There, zero is for what did not matter.
+func (m Memory) Exceeds(outgrown Memory) bool {
+	more := func(has, had int64) bool { return had > 0 && has > had }
+	return more(m.Worker, outgrown.Worker) || more(m.Workers, outgrown.Workers) ||
+		more(m.Coordinator, outgrown.Coordinator)
+}
+
+// more names what would exceed it.
+func (m Memory) more() string {
+	switch {
+	case m.Coordinator > 0:
+		return fmt.Sprintf("a coordinator with over %d MiB", m.Coordinator>>20)
+	case m.Workers > m.Worker:
+		return fmt.Sprintf("a worker with over %d MiB, or over %d MiB on all workers", m.Worker>>20, m.Workers>>20)
+	}
+	return fmt.Sprintf("a worker with over %d MiB", m.Worker>>20)
+}
+
+// AwaitsMemory reports whether the run has stopped only until its cluster has more.
+func (r Run) AwaitsMemory() bool { return r.Outgrown != Memory{} && r.Alarm == "" }
 
 // cancelledBy begins the Halted of a run that an operator has cancelled.
 const cancelledBy = "it was cancelled by "
@@ -64,10 +95,10 @@ func (b *runRecord) wantedBySweep() bool {
 }
 
 func (l *Ledger) stopComputing(b *runRecord, c Command) {
-	if b == nil || !b.Computing() {
+	if b == nil || !b.Computing() && !b.AwaitsMemory() {
 		return
 	}
-	b.Halted = cancelledBy + c.Actor
+	b.Halted, b.Outgrown = cancelledBy+c.Actor, Memory{}
 	b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 	l.changed(b, c)
 	for _, s := range b.Seeds {
@@ -82,14 +113,16 @@ func (l *Ledger) halt(b *runRecord, c Command) error {
 		return ErrStale
 	}
 	b.Halted = fmt.Sprintf("its computation failed: %.*s", MaxNoteBytes, c.Halt.Reason)
+	b.Outgrown = c.Halt.Outgrown
 	b.append(c.At, Entry{Kind: KindHalt, Actor: b.Coordinator, Epoch: b.Epoch, Reason: b.Halted})
 	l.changed(b, c)
 	return nil
 }
 
-// fromCoordinator reports whether a command is one of those that a halted run refuses.
-func (c Command) fromCoordinator() bool {
-	return c.Claim != nil || c.Sealing != nil || c.Alarm != nil || c.Halt != nil
+// refuses reports whether the run is halted, and a command would go on computing it.
+func (b *runRecord) refuses(c Command) bool {
+	computes := c.Sealing != nil || c.Alarm != nil || c.Halt != nil
+	return b.Halted != "" && (computes || c.Claim != nil && !b.AwaitsMemory())
 }
 
 func (c Command) asksForReports() bool {
@@ -103,9 +136,23 @@ func (l *Ledger) wake(c Command) {
 	}
 }
 
+// wakeForMemory lets a run go on after a claim, with the others that its seeds belong to.
+func (l *Ledger) wakeForMemory(b *runRecord, c Command) {
+	c.Actor, b = c.Claim.Coordinator, cmp.Or(l.run(b.SeedOf), b)
+	family := []*runRecord{b}
+	for _, s := range b.Seeds {
+		family = append(family, l.run(s.Run))
+	}
+	for _, member := range family {
+		if member != nil && member.AwaitsMemory() {
+			l.wakeRun(member, c)
+		}
+	}
+}
+
 func (l *Ledger) wakeRun(b *runRecord, c Command) {
 	if b.Halted != "" {
-		b.Halted = ""
+		b.Halted, b.Outgrown = "", Memory{}
 		b.append(c.At, Entry{Kind: KindResume, Actor: c.Actor})
 		l.changed(b, c)
 	}

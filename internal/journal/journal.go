@@ -17,8 +17,8 @@ import (
 // Journal is the journal as a coordinator sees it. Every call is safe to repeat.
 type Journal interface {
 	// Changes waits until some run has changed since version after, and returns those runs.
-	// With after zero it returns at once with the pending runs. It returns no runs after a
-	// fraction of a second without a change. It may lag, but never goes backwards.
+	// With after zero it returns at once with the runs that are pending or await memory. It returns no
+	// runs after a fraction of a second without a change. It may lag, but never goes backwards.
 	Changes(ctx context.Context, after uint64) (Changes, error)
 	// Run reads a run's latest state.
 	Run(ctx context.Context, name string) (Run, error)

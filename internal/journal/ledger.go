@@ -180,7 +180,7 @@ func (l *Ledger) apply(c Command) error {
 			}
 		}
 		return nil
-	case exists && (b.Alarm != "" && !c.endsAlarmOf(b) || b.Halted != "" && c.fromCoordinator()):
+	case exists && (b.Alarm != "" && !c.endsAlarmOf(b) || b.refuses(c)):
 		return b.Stopped()
 	case c.Deletions != nil && *c.Deletions != len(l.deletions):
 		return ErrStale

@@ -119,7 +119,7 @@ func (l *Ledger) Changes(after uint64) (Changes, error) {
 	}
 	changes := Changes{Version: max(l.version, after), Runs: l.deletedSince(after)}
 	for _, s := range l.runs {
-		if s.version > after && (after > 0 || s.pending) {
+		if s.version > after && (after > 0 || s.unfinished) {
 			changes.Runs = append(changes.Runs, l.stateOf(s.Name))
 		}
 	}

@@ -118,6 +118,8 @@ type Run struct {
 	Alarm string `json:"alarm,omitempty"`
 	// Halted says why its computation has stopped, until an operator next asks for its reports.
 	Halted string `json:"halted,omitempty"`
+	// Outgrown is that of the Halt.
+	Outgrown Memory `json:"outgrown,omitzero"`
 	// Overdue is set only in a list of runs, as that is read: see OverdueAt.
 	Overdue []report.Overdue `json:"overdue,omitempty"`
 	// ParentDeleted is also set only there, and on a page. Another run may have the Parent's name.
@@ -203,6 +205,10 @@ func (r Run) Stopped() error {
 			WithFix("check the workers' hardware and releases, and rehearse under a new name; " +
 				"if that stops too, the earlier result is in doubt, so `rollcall delete` the runs that sealed it; " +
 				"under a release with a later model, `rollcall amend --new-model` lets the run go on")
+	case r.AwaitsMemory():
+		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).
+			WithFix("it needs %s, and goes on by itself once a running cluster has that; "+
+				"what was saved is kept, and `rollcall rehearse`, `step` or `amend` resumes it", r.Outgrown.more())
 	case r.Halted != "":
 		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).
 			WithFix("what was saved is kept, and `rollcall rehearse`, `step` or `amend` resumes it")

@@ -20,6 +20,9 @@ func (l *Ledger) claim(b *runRecord, c Command) error {
 	}
 	b.Epoch, b.Coordinator = b.Epoch+1, c.Claim.Coordinator
 	l.changed(b, c)
+	if b.AwaitsMemory() {
+		l.wakeForMemory(b, c)
+	}
 	return nil
 }
 

@@ -152,7 +152,7 @@ func (l *Ledger) followSeeds(c Command) {
 			b.advance(c.At, twin.Coordinator)
 			l.changed(b, c)
 		case twin.Halted != "" && b.Halted == "":
-			b.Halted = twin.Halted
+			b.Halted, b.Outgrown = twin.Halted, twin.Outgrown
 			halt := twin.Entries[len(twin.Entries)-1]
 			b.append(c.At, Entry{Kind: halt.Kind, Actor: halt.Actor, Note: halt.Note, Reason: halt.Reason})
 			l.changed(b, c)

@@ -19,7 +19,7 @@ type Summary struct {
 	Sweeps               []string
 
 	createdBy               string
-	actual, pending         bool
+	actual, unfinished      bool
 	created, version, epoch uint64
 	remains                 Remains
 	// populations has the hashes of all that the run has ever had, and plain those of its plans and lists.
@@ -42,8 +42,9 @@ func markOf(key string) mark { return mark(xxh3.HashString(key)) }
 func (b *runRecord) summary() *Summary {
 	s := &Summary{
 		Name: b.Name, Parent: b.Parent, SeedOf: b.SeedOf, Background: b.Background, Sweeps: b.Sweeps,
-		actual: b.Actual, pending: b.Pending(), created: b.Created, version: b.Version, epoch: b.Epoch,
-		remains: Remains{b.Seed, b.Resolvers, b.Users, b.CreatedAt}, needs: b.needs(), createdBy: b.CreatedBy,
+		actual: b.Actual, created: b.Created, version: b.Version, epoch: b.Epoch,
+		unfinished: b.Pending() || b.AwaitsMemory(),
+		remains:    Remains{b.Seed, b.Resolvers, b.Users, b.CreatedAt}, needs: b.needs(), createdBy: b.CreatedBy,
 	}
 	var last Inputs
 	for i := range b.Entries {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/coordinator"
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 )
 
@@ -52,5 +53,23 @@ func TestEachAbsenceOfAWorkerIsWaitedFor(t *testing.T) {
 		c.awaitWorkers(2)
 		c.node("worker-0").stop()
 		c.failUntilBack("worker-0")
+	})
+}
+
+func TestNoRunWaitsForAWorkerOfAnotherRelease(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		c.startSpoiler("small", "small")
+		c.startWorkerBy("old", worker.Config{Name: "old"}, c.through(func(m link.Message) bool {
+			if m.Status != nil {
+				m.Status.Model = "earlier"
+			}
+			return true
+		}))
+		c.submit("storm", p, pop, 1)
+		time.Sleep(30 * time.Second)
+		if c.run("storm").Halted == "" {
+			t.Error("the run is still waiting")
+		}
 	})
 }

@@ -123,11 +123,8 @@ func (c *Coordinator) liveWorkers(yield func(*member, *link.Node) bool) {
 		if m.silent >= dispatch.Silence || m.status.Mismatch() != "" {
 			continue
 		}
-		if !m.peer && !yield(m, &m.status.Node) {
-			return
-		}
-		for i := range m.status.Workers {
-			if w := &m.status.Workers[i]; w.Up && w.Mismatch() == "" && !yield(m, w) {
+		for w := range m.workers {
+			if w.Mismatch() == "" && !yield(m, w) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // A candidate is a worker that a play could hire, or a podium. It is valid while the lock is held.
@@ -32,8 +33,10 @@ type candidate struct {
 type engagements struct {
 	// booked counts the other crews that it is in.
 	booked int
-	// It is hired if in this crew, withSibling if in another of the rehearsal, and spare if offered to any as one.
-	hired, withSibling, spare bool
+	// taken is the room that the rehearsal's other plays have on it.
+	taken int64
+	// It is hired if in this crew, and spare if offered to any as one.
+	hired, spare bool
 	// ruledOut is set if it is barred, or listed already.
 	ruledOut bool
 }
@@ -50,8 +53,13 @@ func (c *Coordinator) engagements(p *ledPlay) map[string]engagements {
 		}
 	}
 	for _, other := range c.plays {
-		if sibling := other.order.Inputs == p.order.Inputs; other != p {
-			note(other.crew, func(e *engagements) { e.booked, e.withSibling = e.booked+1, e.withSibling || sibling })
+		if other != p {
+			note(other.crew, func(e *engagements) { e.booked++ })
+		}
+		if other != p && other.order.Inputs == p.order.Inputs {
+			each := other.footprint.Troupe + other.footprint.Resolvers/int64(max(len(other.crew), 1))
+			note(other.crew, func(e *engagements) { e.taken += each })
+			note([]string{other.conductor}, func(e *engagements) { e.taken += other.footprint.Conductor })
 		}
 		note(other.spares, func(e *engagements) { e.spare = true })
 	}
@@ -70,7 +78,7 @@ func (c *Coordinator) candidates(p *ledPlay, theft theft) []candidate {
 	all := make([]candidate, 0, len(c.lastUp))
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: node, engagements: engaged[node.Instance], home: node.Coordinator, plays: node.Plays}
-		if stranded := m.status.Threads == 0; stranded || w.ruledOut { // Its coordinator could not fetch the inputs.
+		if m.isStranded() || w.ruledOut || w.isFull(p) {
 			continue
 		}
 		engaged[w.Instance] = engagements{ruledOut: true}
@@ -92,6 +100,12 @@ func (c *Coordinator) candidates(p *ledPlay, theft theft) []candidate {
 	return all
 }
 
+// isFull reports whether the rehearsal's other plays leave it no room for one. The guard of its memory cannot tell them
+// apart, so they take turns here.
+func (w *candidate) isFull(p *ledPlay) bool {
+	return !w.hired && w.taken > 0 && w.taken+p.footprint.Conductor+p.footprint.Troupe > engine.RoomIn(w.Memory)
+}
+
 // maySpare reports whether it is idle, could give the same bytes as another, and would take no processor from that.
 func (w *candidate) maySpare() bool { return w.plays == 0 && !w.spare && w.Threads == 1 && !w.Crowded }
 
@@ -105,6 +119,16 @@ func bestConductor(all []candidate, deposed []string) (best int) {
 		worth := w.worth() * float64(min(w.Threads, conductorsThreads))
 		if worth > most && !slices.Contains(deposed, w.Instance) {
 			best, most = i, worth
+		}
+	}
+	return best
+}
+
+// roomiest returns the first with the most memory.
+func roomiest(all []candidate) (best int) {
+	for i, w := range all {
+		if w.Memory > all[best].Memory {
+			best = i
 		}
 	}
 	return best

@@ -69,15 +69,13 @@ type Coordinator struct {
 	metrics metrics
 	tasks   sync.WaitGroup // what Run has started
 	turns   sync.Map       // from a turn to a channel that closes when it is over
-	stops   sync.Map       // from a stop to a channel that closes when it is answered
 
 	mu       sync.Mutex // guards the rest
 	machine  *lead.Machine
 	pool     *dispatch.Pool[*link.Answer]
 	members  map[dispatch.MemberID]*member
-	departed map[string]sighting  // its own workers, by name
-	lastUp   map[string]sighting  // the workers of the whole cluster, by name
-	awaited  map[string]time.Time // since when, by the name of a worker that has not been up since
+	departed map[string]sighting // its own workers, by name
+	lastUp   map[string]sighting // the workers of the whole cluster, by name
 	rounds   map[dispatch.RoundID]*openRound
 	plays    []*ledPlay
 	routes   map[string]*member // by the instance of a worker; nil once it may be out of date
@@ -107,6 +105,7 @@ func New(config Config) (*Coordinator, error) {
 		config: config,
 		node: link.Node{
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
+			Memory: memory.Budget(),
 		},
 		log:      log,
 		blobs:    blobs,
@@ -120,7 +119,6 @@ func New(config Config) (*Coordinator, error) {
 		members:  map[dispatch.MemberID]*member{},
 		departed: map[string]sighting{},
 		lastUp:   map[string]sighting{},
-		awaited:  map[string]time.Time{},
 		rounds:   map[dispatch.RoundID]*openRound{},
 		relays:   map[string]context.CancelFunc{},
 		peers:    config.Peers,
@@ -166,7 +164,10 @@ func (c *Coordinator) tick(tick int, counts bool) {
 		}
 	})
 	if counts {
+		all := c.budgets(0).sum()
+		all.Coordinator = c.node.Memory
 		c.changeMachine(func() {
+			c.machine.SetMemory(all)
 			for name, led := range c.leading {
 				c.machine.Advance(name, led.fraction())
 			}

@@ -42,7 +42,7 @@ type ledRun struct {
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
 	outlook atomic.Pointer[jobs.Headway]
-	// cramped is set once this process has run out of memory for it.
+	// cramped is set once it has run out of memory. It then holds one play at a time, in the least.
 	cramped atomic.Bool
 	// owner is that of its shelf, once it has one.
 	owner atomic.Pointer[engine.Key]

@@ -33,6 +33,22 @@ type member struct {
 	hangUp context.CancelFunc
 }
 
+// workers yields the one that it is, or those that are up by its word.
+func (m *member) workers(yield func(*link.Node) bool) {
+	if !m.peer {
+		yield(&m.status.Node)
+		return
+	}
+	for i := range m.status.Workers {
+		if w := &m.status.Workers[i]; w.Up && !yield(w) {
+			return
+		}
+	}
+}
+
+// isStranded reports whether it is a peer that could not fetch its workers' inputs, or has none.
+func (m *member) isStranded() bool { return m.peer && m.status.Threads == 0 }
+
 // assign leaves out a task that the member has just been sent, since its shares can take megabytes.
 func (m *member) assign(a *link.Assign) {
 	if a.Key == m.task {
@@ -119,7 +135,15 @@ func (c *Coordinator) update(m *member, status *link.Status) {
 // While the coordinator is adrift, a peer counts as silent for the pool. The first link to come back
 // would otherwise be given all of a round that nobody needs, ahead of the runs that are wanted now.
 func (c *Coordinator) hear(m *member) {
-	c.noteWorkers(m)
+	var largest int64
+	now := time.Now()
+	for worker := range m.workers {
+		c.lastUp[worker.Name] = sighting{*worker, now}
+		if worker.Mismatch() == "" {
+			largest = max(largest, worker.Memory)
+		}
+	}
+	c.pool.SetMemory(m.id, largest)
 	if !m.peer || !c.machine.Adrift() {
 		c.pool.Hear(m.id)
 	}

@@ -1,12 +1,14 @@
 package coordinator_test
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -72,30 +74,21 @@ func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
 		c.startCoordinator(first)
 		var cramped []bool
 		var ballast []byte
-		var stop atomic.Uint64
-		var stopped atomic.Bool
+		var last *link.Brief
 		wire := tripwire{trip: func() {}, meddle: func(call *link.Call) {
 			ballast = nil
-			if call.Brief != nil && call.Brief.Stop {
-				stop.Store(uint64(call.Ticket))
-			}
 			if play := playOf(call); play != nil {
 				cramped = append(cramped, play.Cramped)
-				if play.Cramped && !stopped.Load() {
-					t.Error("the play is begun again while its stop could still end it")
+				if play.Cramped && call.Brief.Attempt == last.Attempt {
+					t.Error("the play is begun again, and its stop could still end it")
 				}
+				last = call.Brief
 				if !play.Cramped {
 					ballast, call.Ticket = make([]byte, room*5/4), 0 // It is never answered.
 					runtime.GC()
 				}
 			}
 		}}
-		wire.see = func(m link.Message) {
-			if m.Return != nil && m.Return.Ticket != 0 && uint64(m.Return.Ticket) == stop.Load() {
-				time.Sleep(100 * time.Millisecond)
-				stopped.Store(true)
-			}
-		}
 		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.through(wire.passes))
 		c.awaitWorkers(1)
 		c.submit("storm", p, pop, 1)
@@ -104,6 +97,77 @@ func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
 			t.Errorf("the plays were cramped: %v", cramped)
 		}
 	})
+}
+
+// startSized starts a worker that claims a budget, and runs out of memory in whatever outgrows says.
+func (c *cluster) startSized(name string, budget int64, outgrows func(link.Message) bool) {
+	failure := link.Failure(fault.Refusedf("%w", memory.ErrTooLarge))
+	c.startWorkerBy(name, worker.Config{Name: name}, c.through(func(m link.Message) bool {
+		switch {
+		case m.Status != nil:
+			m.Status.Memory = budget
+		case !outgrows(m):
+		case m.Reply != nil:
+			m.Reply.Failure = failure
+		default:
+			m.Return.Failure = failure
+		}
+		return true
+	}))
+}
+
+func inNothing(link.Message) bool { return false }
+
+// Each kind of work fails on all the small workers, whichever coordinator they serve.
+var outgrowing = map[string]func(link.Message) bool{
+	"rounds": func(m link.Message) bool { return m.Reply != nil },
+	"plays":  func(m link.Message) bool { return m.Return != nil && m.Return.Answer.Report != nil },
+}
+
+func TestARunFindsTheOnlyWorkerThatItFits(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	for name, outgrows := range outgrowing {
+		inCluster(t, 2, 0, func(t *testing.T, c *cluster) {
+			c.stolen = map[string]float64{"large": 0.5} // It is the last choice.
+			for i := range 12 {
+				c.startSized(fmt.Sprint("small-", i), 64<<20, outgrows)
+			}
+			c.awaitWorkers(12)
+			c.startSized("large", 2<<30, inNothing)
+			c.awaitWorkers(13)
+			c.submit("storm", p, pop, 1)
+			c.until("the end", func() bool { return !c.run("storm").Pending() })
+			if run := c.run("storm"); !run.Complete() {
+				t.Errorf("its %s have stopped it: %s", name, run.Halted)
+			}
+		})
+	}
+}
+
+func TestARunThatFitsNoWorkerStopsUntilALargerOneJoins(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	for name, outgrows := range outgrowing {
+		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+			c.startSized("small", 64<<20, outgrows)
+			c.submit("storm", p, pop, 1)
+			c.until("the halt", func() bool { return !c.run("storm").Pending() })
+			halted := c.run("storm")
+			if why := halted.Stopped(); fault.ExitCode(why) != 3 || !strings.Contains(why.Error(), "over 64 MiB") {
+				t.Fatalf("its %s have stopped it: %v", name, why)
+			}
+			for _, node := range []string{first, "small"} {
+				c.node(node).stop()
+			}
+			c.startCoordinator(first)
+			c.startSized("small", 64<<20, outgrows)
+			time.Sleep(10 * time.Second)
+			if c.run("storm").Version != halted.Version {
+				t.Errorf("its %s are tried again with no more memory", name)
+			}
+			c.startSized("large", 2<<30, inNothing)
+			c.until("the reports", func() bool { return c.run("storm").Complete() })
+		})
+	}
 }
 
 // guardWithRoomFor returns a guard that acts once the heap has grown by so many bytes.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,12 +20,15 @@ const mostFailedPlays = 2
 
 // A ledPlay is one that this coordinator has asked a worker or a podium to conduct.
 type ledPlay struct {
-	led     *ledRun
-	order   link.Order
-	key     string
-	began   time.Time
-	shards  int
-	lottery load.Lottery
+	led       *ledRun
+	order     link.Order
+	key       string
+	began     time.Time
+	shards    int
+	lottery   load.Lottery
+	footprint engine.Footprint
+	// attempt is as in a link.Brief.
+	attempt uint64
 
 	// The coordinator's lock guards the rest. Workers are named by their instances.
 	conductor    string
@@ -37,6 +41,8 @@ type ledPlay struct {
 	small bool
 	// failures widens its crews. From the first on, it goes on beside none of its rehearsal's other plays.
 	failures int
+	// lacksMemory is set if that was the last one's cause.
+	lacksMemory bool
 }
 
 // play has a crew take one to its end. Whenever the conductor is lost, another goes on from what it last told.
@@ -50,7 +56,7 @@ func (c *Coordinator) play(
 	defer c.changePlays(func() {
 		c.plays = slices.DeleteFunc(c.plays, func(other *ledPlay) bool { return other == p })
 	})
-	if p.shards >= fewestShardsShared && (p.lottery.Number > 0 || c.abreast(order, p.shards, false) > 1) {
+	if p.shards >= fewestShardsShared && (p.lottery.Number > 0 || from.Accompanied) {
 		parallel.Sleep(ctx, time.Duration(p.turn())*link.Redial)
 	}
 	tell := audience.Tell
@@ -76,20 +82,20 @@ func (c *Coordinator) play(
 		case p.onPodium && !errors.Is(err, link.ErrGone): // That says nothing of what the workers can do.
 			c.log.Info("leaving a play to the workers", "run", order.Claim.Run, "play", from.String(), "reason", err)
 			c.changePlays(func() { p.workersOnly = true })
-			c.depose(p, false)
+			c.depose(p, nil)
 			continue
 		case errors.Is(err, link.ErrGone), errors.Is(err, crew.ErrResigned):
 			c.log.Info("lost a conductor", "run", order.Claim.Run, "play", from.String())
-			c.depose(p, false)
+			c.depose(p, nil)
 			parallel.Sleep(ctx, link.Redial)
 			continue
 		}
 		c.log.Warn("a play has failed", "run", order.Claim.Run, "play", from.String(), "error", err)
-		if c.depose(p, true) {
+		if c.depose(p, err) {
 			failedOnAll++
 		}
 		if failedOnAll == mostFailedPlays {
-			return nil, workersError{err}
+			return nil, workersError{err, true}
 		}
 		from = new(*from)
 		from.Cramped = true
@@ -106,13 +112,13 @@ func (c *Coordinator) changePlays(change func()) {
 func (c *Coordinator) attend(
 	ctx context.Context, p *ledPlay, from *engine.Play, audience engine.Audience,
 ) (_ *engine.Play, err error) {
+	p.attempt = rand.Uint64()
 	brief := c.hire(p)
 	for ; p.conductor == ""; brief = c.hire(p) {
 		if !parallel.Sleep(ctx, 2*link.Redial) {
 			return nil, ctx.Err()
 		}
 	}
-	c.awaitStop(ctx, p)
 	brief.Play, err = link.Pack(from)
 	if err != nil {
 		return nil, err
@@ -168,16 +174,16 @@ func (c *Coordinator) takeReport(p *ledPlay, report *link.Report) {
 	})
 }
 
-// depose reports whether the play had had every worker, and them to itself.
-func (c *Coordinator) depose(p *ledPlay, failed bool) (hadAll bool) {
+// depose takes the conductor's failure, or nil, and reports whether the play had had every worker, and them to itself.
+func (c *Coordinator) depose(p *ledPlay, failure error) (hadAll bool) {
 	c.changePlays(func() {
 		hadAll = p.failures > 0 && c.threadsWanted(p, c.theft()) >= c.pool.Threads(false)
 		p.deposed = append(p.deposed, p.conductor)
 		p.conductor, p.onPodium = "", false
 		p.crew, p.barred = nil, nil
 		p.spares = nil
-		if failed {
-			p.failures++
+		if failure != nil {
+			p.failures, p.lacksMemory = p.failures+1, dispatch.LacksMemory(failure)
 		}
 	})
 	return hadAll
@@ -189,29 +195,8 @@ func (c *Coordinator) callOff(ctx context.Context, p *ledPlay) {
 		return
 	}
 	if next, _, _ := c.route(p.conductor, false); next != nil { // Otherwise it expires.
-		s, answered := stop{p.conductor, p.key}, make(chan struct{})
-		c.stops.Store(s, answered)
-		go func() {
-			order := link.Order{Brief: &link.Brief{Key: s.key, Stop: true}}
-			_, _ = next.link.Call(context.WithoutCancel(ctx), s.conductor, order)
-			c.stops.CompareAndDelete(s, answered)
-			close(answered)
-		}()
-	}
-}
-
-// A stop is on its way to a play's conductor.
-type stop struct{ conductor, key string }
-
-// awaitStop keeps a play that is begun again from overtaking its own stop, which would then end it.
-func (c *Coordinator) awaitStop(ctx context.Context, p *ledPlay) {
-	const longest = time.Second // A conductor may be frozen.
-	if answered, sent := c.stops.Load(stop{p.conductor, p.key}); sent {
-		select {
-		case <-answered.(chan struct{}):
-		case <-time.After(longest):
-		case <-ctx.Done():
-		}
+		conductor, order := p.conductor, link.Order{Brief: &link.Brief{Key: p.key, Attempt: p.attempt, Stop: true}}
+		go func() { _, _ = next.link.Call(context.WithoutCancel(ctx), conductor, order) }()
 	}
 }
 

@@ -154,7 +154,7 @@ func (c *cluster) startSpoiler(name, instance string) {
 func TestARunWaitsForAWorkerThatNeverServedItOrHasFailedIt(t *testing.T) {
 	const absence = 5*time.Second + time.Millisecond // It never ends on a tick.
 	p, pop := echoingStorm.Load(t)
-	for restarts, halts := range map[int]bool{0: false, 2: false, 20: true} {
+	for _, restarts := range []int{0, 2, 20} {
 		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
 			names := []string{"one", "other"}
 			for _, name := range names {
@@ -171,7 +171,7 @@ func TestARunWaitsForAWorkerThatNeverServedItOrHasFailedIt(t *testing.T) {
 			time.Sleep(absence)
 			c.startWorker(names[(restarts+1)%2])
 			c.until("the end", func() bool { return !c.run("storm").Pending() })
-			if run := c.run("storm"); (run.Halted != "") != halts {
+			if run := c.run("storm"); run.Halted != "" {
 				t.Errorf("after %d restarts in vain, halted: %q", restarts, run.Halted)
 			}
 		})

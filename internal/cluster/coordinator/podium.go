@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
@@ -25,7 +24,7 @@ type podium struct {
 func (c *Coordinator) newPodium() podium {
 	node := c.node
 	node.Instance, node.Coordinator = rand.Text(), node.Name
-	node.Threads, node.Memory = c.config.Threads, memory.Budget()
+	node.Threads = c.config.Threads
 	config := worker.Config{Log: c.log, Memory: c.config.Memory, Stolen: c.config.Stolen}
 	near, far := link.Pipe()
 	near.AnswerCalls(c.answerWorker)
@@ -91,7 +90,7 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 			}
 		}
 		podium.leads = !m.peer
-		if stranded := m.peer && m.status.Threads == 0; !stranded && !slices.Contains(p.deposed, node.Instance) {
+		if !m.isStranded() && !slices.Contains(p.deposed, node.Instance) {
 			all = append(all, podium)
 		}
 	}
@@ -101,15 +100,15 @@ func (c *Coordinator) podiums(p *ledPlay) (all []candidate) {
 
 // strongerPodium returns the best that would conduct a crew more quickly than an idle worker with some threads and
 // memory, or nil. The worker has a head start, which is greater in a small crew: its own troupe needs no network.
-func strongerPodium(podiums []candidate, threads int, memory int64, workers, shards int) (best *candidate) {
-	if workers < 2 || shards < fewestShardsShared {
+func strongerPodium(podiums []candidate, threads int, memory int64, workers int, p *ledPlay) (best *candidate) {
+	if workers < 2 || p.shards < fewestShardsShared {
 		return nil
 	}
 	least, most := float64(threads)*(1+2/float64(workers)), 0.0
 	for i, podium := range podiums {
 		free := podiumsPart * float64(podium.Threads) / (1 + playsPart*float64(podium.plays))
 		worth := podium.rank * min(free, conductorsThreads)
-		if worth <= least || podium.Memory/int64(1+podium.plays) < min(memory, int64(shards)*bytesPerShard) {
+		if worth <= least || podium.Memory/int64(1+podium.plays) < min(memory, p.footprint.Alone()) {
 			continue
 		}
 		if podium.leads {
@@ -133,7 +132,7 @@ func (c *Coordinator) hasOutgrown(p *ledPlay) bool {
 	}
 	for _, node := range c.liveWorkers {
 		if node.Instance == p.conductor {
-			return strongerPodium(c.podiums(p), far*node.Threads, node.Memory, len(p.crew), p.shards) != nil
+			return strongerPodium(c.podiums(p), far*node.Threads, node.Memory, len(p.crew), p) != nil
 		}
 	}
 	return false

@@ -10,6 +10,9 @@ import (
 
 // mayPresume reports whether there are so many machines that they mostly wait during a play, in its crew or not.
 func (c *Coordinator) mayPresume(order link.Order) bool {
+	if order.Priority != dispatch.Foreground {
+		return false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	machines := 0
@@ -18,7 +21,7 @@ func (c *Coordinator) mayPresume(order link.Order) bool {
 			machines++
 		}
 	}
-	return order.Priority == dispatch.Foreground && machines >= dispatch.ManyMachines
+	return machines >= dispatch.ManyMachines
 }
 
 // presume is an engine.Rehearsal's.

@@ -36,32 +36,15 @@ func (c *Coordinator) seals(
 		return nil, err
 	}
 	defer leave()
-	err = c.withAllWorkers(waiting, run.Name, func() (err error) {
-		seals, err = c.withinBudget(ctx, run, led)
-		return err
-	})
-	return seals, err
-}
-
-func (c *Coordinator) withinBudget(
-	ctx context.Context, run lead.Computation, led *ledRun,
-) (seals []journal.Seal, err error) {
 	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority)}
-	compute := func(ctx context.Context, _ int) error {
-		return parallel.Catch(func() (err error) {
-			seals, err = c.findOrCompute(ctx, run, led)
-			return err
+	err = c.withAllMemory(waiting, run.Name, led, func() error {
+		return c.config.Memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
+			return parallel.Catch(func() (err error) {
+				seals, err = c.findOrCompute(ctx, run, led)
+				return err
+			})
 		})
-	}
-	err = c.config.Memory.Do(ctx, job, 1, compute)
-	if errors.Is(err, memory.ErrTooLarge) && c.forgetLatest(run.Name) { // The workers may have room for it.
-		err = c.config.Memory.Do(ctx, job, 1, compute)
-	}
-	// In one process with its worker, it is given up together with a troupe that could do with less.
-	if _, theirs := errors.AsType[workersError](err); !theirs && errors.Is(err, memory.ErrTooLarge) &&
-		!led.cramped.Swap(true) {
-		err = c.config.Memory.Do(ctx, job, 1, compute)
-	}
+	})
 	return seals, err
 }
 
@@ -208,12 +191,12 @@ func (c *Coordinator) drive(
 	}
 	rehearsal.Helpers = func() []census.Helper { return c.helpers(order) }
 	c.buildOnLatest(ctx, run, rehearsal)
-	shards := rehearsal.Job.Shards()
-	rehearsal.Abreast = func(sure bool) int { return c.abreast(order, shards, sure) }
+	shards, footprint := rehearsal.Job.Shards(), rehearsal.Job.Footprint()
+	rehearsal.Abreast = func(sure bool) int { return c.abreast(order, shards, footprint, sure) }
 	rehearsal.Play = func(ctx context.Context, play *engine.Play, audience engine.Audience) (*engine.Play, error) {
 		led.alone.end()
 		defer led.alone.begin()
-		return c.play(ctx, &ledPlay{led: led, order: order, shards: shards}, play, audience)
+		return c.play(ctx, &ledPlay{led: led, order: order, shards: shards, footprint: footprint}, play, audience)
 	}
 	led.alone.begin()
 	defer led.alone.end()

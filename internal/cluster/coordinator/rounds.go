@@ -81,7 +81,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	select {
 	case done := <-round.done:
 		if err := done.Err(); err != nil {
-			return nil, workersError{err}
+			return nil, workersError{error: err}
 		}
 		c.metrics.rounds.Observe(time.Since(began).Seconds())
 		return new(link.Answer).Join(done.Parts...), nil

@@ -24,12 +24,15 @@ func (s *seating) note(call *link.Call) {
 	}
 }
 
-// check wants one seat with a spare for each position, and no more copies cast than those.
-func (s *seating) check(t *testing.T, copies int) {
+// check takes the shards that each worker has cast. It wants one seat with a spare for each position, and no copy of
+// that cast twice.
+func (s *seating) check(t *testing.T, cast map[string]int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seated := map[int]bool{}
+	seated, given := map[int]bool{}, map[string]int{}
 	for _, seat := range s.byID {
+		given[seat.Worker] += seat.Shards.Len()
+		given[seat.Spare] += seat.Shards.Len()
 		for position := seat.Shards.From; position < seat.Shards.To; position++ {
 			if seated[position] || seat.Spare == "" {
 				t.Errorf("position %d was seated again, or without a spare: %+v", position, seat)
@@ -37,7 +40,14 @@ func (s *seating) check(t *testing.T, copies int) {
 			seated[position] = true
 		}
 	}
-	if copies < len(seated) || copies > 2*len(seated) {
+	copies := 0
+	for worker, shards := range cast {
+		copies += shards
+		if shards > given[worker] {
+			t.Errorf("%s has cast %d shards for seats of %d", worker, shards, given[worker])
+		}
+	}
+	if copies < len(seated) {
 		t.Errorf("%d copies of %d shards were cast", copies, len(seated))
 	}
 }
@@ -66,12 +76,12 @@ func TestATroupeWithASpareIsNotCastAgain(t *testing.T) {
 				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
 					t.Errorf("after %d cues (-alone +cluster):\n%s", wire.cues.Load(), diff)
 				}
-				copies, spares := 0, 0
+				cast, spares := map[string]int{}, 0
 				for _, name := range workers {
-					copies += c.metric(name, "worker_shards_total", "play")
-					spares += c.metric(name, "worker_shards_total", "spare")
+					asSpare := c.metric(name, "worker_shards_total", "spare")
+					cast[name], spares = asSpare+c.metric(name, "worker_shards_total", "play"), spares+asSpare
 				}
-				seats.check(t, copies+spares)
+				seats.check(t, cast)
 				if spares == 0 {
 					t.Error("no spare was cast")
 				}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 const (
@@ -13,8 +13,6 @@ const (
 	fewestShardsShared = 8
 	// conductorsThreads is about how many a conductor can keep busy.
 	conductorsThreads = 8
-	// bytesPerShard is what a play needs to be quick.
-	bytesPerShard = population.ShardSize * 1500
 	// A worker with less than leastSpeed is hired only for its memory.
 	leastSpeed = 0.4
 	// A conductor is told of so many idle workers, or of one for each few of its crew, in case it loses some.
@@ -22,6 +20,19 @@ const (
 	// For more than mostNear workers, a hop costs less than one coordinator's cueing them all and adding them up.
 	mostNear = 32
 )
+
+// Plays that are begun together must know of each other, and then hire in turn.
+const lastTurn = 3
+
+func (p *ledPlay) turn() int {
+	switch {
+	case p.lottery.Number == 0:
+		return 1
+	case isLongest(p.lottery):
+		return 2
+	}
+	return lastTurn
+}
 
 // siblings lists the plays of one's rehearsal, with itself. The lock is held.
 func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
@@ -34,49 +45,92 @@ func (c *Coordinator) siblings(p *ledPlay) []*ledPlay {
 func (c *Coordinator) hire(p *ledPlay) link.Brief {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	brief := link.Brief{Key: p.key, Began: p.began, Small: p.small}
-	if p.conductor == "" && (c.adopt(p) || c.mustWait(p)) || p.conductor != "" && c.expectsWorkers() {
-		return brief
+	h := hiring{ledPlay: p, begun: p.conductor != "", lack: p.footprint.Resolvers}
+	h.brief = link.Brief{Key: p.key, Began: p.began, Attempt: p.attempt, Small: p.small}
+	if h.begun && c.expectsWorkers() || !h.begun && (c.adopt(p) || c.mustWait(p)) {
+		return h.brief
 	}
 	theft := c.theft()
-	candidates, wanted := c.candidates(p, theft), c.threadsWanted(p, theft)
-	begun := p.conductor != ""
-	threads, lack := 0, int64(p.shards)*bytesPerShard
+	candidates := c.candidates(p, theft)
+	h.wanted = c.threadsWanted(p, theft)
+	if !h.begun && len(candidates) > 0 {
+		c.appoint(p, candidates, h.wanted)
+	}
 	for _, w := range candidates {
 		if w.hired {
-			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
+			h.count(&w)
 		}
-	}
-	if !begun && len(candidates) > 0 {
-		c.appoint(p, candidates, wanted)
 	}
 	for _, w := range candidates {
-		hand := link.Hand{Name: w.Name, Instance: w.Instance, Threads: w.Threads, Speed: w.speed}
-		hand.Coordinator, hand.Memory = w.home, w.Memory
-		useful := p.shards >= fewestShardsShared && w.speed >= leastSpeed && !w.stalls
-		free := w.plays == 0 || !begun && (!w.withSibling || 2*threads < wanted)
-		quickens := threads+w.Threads/2 < wanted && (useful && free || p.failures > 0)
-		switch {
-		case w.hired:
-		case quickens || lack > 0 || len(p.crew) == 0:
-			brief.Hired, p.crew = append(brief.Hired, hand), append(p.crew, w.Instance)
-			threads, lack = threads+w.Threads, lack-w.Memory/int64(2+2*w.plays)
-		case useful && w.plays == 0 && len(p.crew) > 1 &&
-			len(brief.Reserves) < max(fewestReserves, len(p.crew)/reserveOneIn):
-			brief.Reserves = append(brief.Reserves, hand)
-		case useful && w.maySpare() && len(brief.Spares) < len(brief.Hired) && len(p.crew) > 1 && !begun &&
-			p.turn() < lastTurn:
-			brief.Spares, p.spares = append(brief.Spares, hand), append(p.spares, w.Instance)
+		if !w.hired {
+			h.consider(&w)
 		}
 	}
-	return brief
+	return h.brief
+}
+
+// A hiring fills in one brief.
+type hiring struct {
+	*ledPlay
+	brief link.Brief
+	begun bool
+	// The crew has so many threads of those that are wanted, and lacks room for so many bytes.
+	threads, wanted int
+	lack            int64
+}
+
+func (h *hiring) count(w *candidate) {
+	room := engine.RoomIn(w.Memory) / int64(1+w.plays)
+	h.threads, h.lack = h.threads+w.Threads, h.lack-max(room-h.footprint.Troupe, room/2)
+}
+
+// consider gives a worker the first place that it suits, if any.
+func (h *hiring) consider(w *candidate) {
+	hand := link.Hand{
+		Name: w.Name, Instance: w.Instance, Coordinator: w.home, Threads: w.Threads, Memory: w.Memory, Speed: w.speed,
+	}
+	switch {
+	case len(h.crew) == 0, h.lack > 0, h.quickens(w):
+		h.brief.Hired, h.crew = append(h.brief.Hired, hand), append(h.crew, w.Instance)
+		h.count(w)
+	case len(h.crew) == 1, !h.isUseful(w):
+	case w.plays == 0 && len(h.brief.Reserves) < max(fewestReserves, len(h.crew)/reserveOneIn):
+		h.brief.Reserves = append(h.brief.Reserves, hand)
+	case w.maySpare() && h.wantsSpare():
+		h.brief.Spares, h.spares = append(h.brief.Spares, hand), append(h.spares, w.Instance)
+	}
+}
+
+func (h *hiring) isUseful(w *candidate) bool {
+	return h.shards >= fewestShardsShared && w.speed >= leastSpeed && !w.stalls
+}
+
+// quickens reports whether the play wants a worker for its threads. One that has failed takes anybody.
+func (h *hiring) quickens(w *candidate) bool {
+	switch {
+	case h.threads+w.Threads/2 >= h.wanted:
+		return false
+	case h.failures > 0:
+		return true
+	case h.begun: // Moving troupes pays only for an idle worker.
+		return h.isUseful(w) && w.plays == 0
+	}
+	return h.isUseful(w) && (w.plays == 0 || w.taken == 0 || 2*h.threads < h.wanted)
+}
+
+// wantsSpare holds for the plays that hire first, as they begin.
+func (h *hiring) wantsSpare() bool {
+	return !h.begun && h.turn() < lastTurn && len(h.brief.Spares) < len(h.brief.Hired)
 }
 
 // appoint chooses the conductor, and puts the candidates in the order in which it should hire them.
 func (c *Coordinator) appoint(p *ledPlay, all []candidate, wanted int) {
 	first := bestConductor(all, p.deposed)
+	if p.lacksMemory {
+		first = roomiest(all)
+	}
 	workers := min((wanted-1)/all[first].Threads+1, len(all))
-	podium := strongerPodium(c.podiums(p), all[first].Threads, all[first].Memory, workers, p.shards)
+	podium := strongerPodium(c.podiums(p), all[first].Threads, all[first].Memory, workers, p)
 	if podium == nil {
 		all[0], all[first] = all[first], all[0]
 		p.conductor = all[0].Instance

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/load"
 )
 
@@ -27,8 +28,10 @@ func TestTheWorkerWithTheMostIdlePowerConducts(t *testing.T) {
 	}
 }
 
+var large = &ledPlay{shards: 1000, footprint: engine.FootprintOf(2_000_000, engine.UsualSites)}
+
 func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
-	const shards, ample = 1000, 64 << 30
+	const ample = 64 << 30
 	machine := func(threads, plays int, memory int64) candidate {
 		return candidate{Node: &link.Node{Threads: threads, Memory: memory}, rank: 1, plays: plays}
 	}
@@ -46,7 +49,7 @@ func TestAPodiumConductsOnlyWhereItIsStronger(t *testing.T) {
 		"large workers":               {machine(64, 0, ample), machine(8, 0, ample), 8, false},
 		"two workers half its size":   {machine(8, 0, ample), machine(4, 0, ample), 2, false},
 	} {
-		got := strongerPodium([]candidate{c.podium}, c.worker.Threads, c.worker.Memory, c.workers, shards) != nil
+		got := strongerPodium([]candidate{c.podium}, c.worker.Threads, c.worker.Memory, c.workers, large) != nil
 		if got != c.want {
 			t.Errorf("%s: the podium conducts: %t", name, got)
 		}
@@ -66,7 +69,7 @@ func TestTheLeaderConductsLast(t *testing.T) {
 		{[]candidate{podium(0, true), podium(2, false)}, 0},
 		{[]candidate{podium(3, true)}, 0},
 	} {
-		if got := strongerPodium(c.podiums, 1, 4<<30, 64, 1000); got != &c.podiums[c.want] {
+		if got := strongerPodium(c.podiums, 1, 4<<30, 64, large); got != &c.podiums[c.want] {
 			t.Errorf("among %+v, %+v conducts", c.podiums, got)
 		}
 	}

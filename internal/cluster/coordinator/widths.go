@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/load"
 )
 
@@ -12,12 +13,12 @@ import (
 // gets usualThreads, and more only if each would have over mostPerThread shards. See journal/small-machines.md.
 const usualThreads, mostPerThread = 64, 16
 
-// usefulThreads returns the most that make a play quicker.
+// usefulThreads returns the most that make a play quicker. One with the most load has work for half as many again.
 func usefulThreads(shards int) int { return min(shards, max(usualThreads, shards/mostPerThread)) }
 
 // abreast is an engine.Rehearsal's. Narrow crews waste least, so plays that are sure to be needed go side by side as
 // soon as each has a few threads. The others get only what the records' play leaves.
-func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
+func (c *Coordinator) abreast(order link.Order, shards int, footprint engine.Footprint, sure bool) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	width, useful := c.machine.Width(order.Claim.Run), usefulThreads(shards)
@@ -25,12 +26,12 @@ func (c *Coordinator) abreast(order link.Order, shards int, sure bool) int {
 	if sure {
 		plays = width / (useful/20 + 1)
 	}
-	var memory int64
+	var room int64
 	for _, worker := range c.liveWorkers {
-		memory += worker.Memory / 2
+		room += engine.RoomIn(worker.Memory)
 	}
-	memory = memory / int64(max(c.pool.Threads(false), 1)) * int64(width)
-	return max(min(plays, int(memory/(int64(shards)*bytesPerShard+1))), 1)
+	room = room / int64(max(c.pool.Threads(false), 1)) * int64(width)
+	return max(min(plays, footprint.Abreast(room)), 1)
 }
 
 // threadsWanted is called with the lock held.
@@ -82,16 +83,3 @@ func partsOf(l load.Lottery) int {
 
 // isLongest reports whether it is the first with the most load. Later ones pass over the calm that this has found.
 func isLongest(l load.Lottery) bool { return l.Most && l.Number == 1 }
-
-// Plays that are begun together must know of each other, and then hire in turn.
-const lastTurn = 3
-
-func (p *ledPlay) turn() int {
-	switch {
-	case p.lottery.Number == 0:
-		return 1
-	case isLongest(p.lottery):
-		return 2
-	}
-	return lastTurn
-}

@@ -11,6 +11,7 @@
 package crew
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
@@ -47,10 +49,11 @@ type Company struct {
 	stagehand Stagehand
 	log       *slog.Logger
 	// model is what all seats have in common.
-	model  link.Seat
-	seats  []*seat
-	vacant []dispatch.Range
-	cues   int
+	model     link.Seat
+	footprint engine.Footprint
+	seats     []*seat
+	vacant    []dispatch.Range
+	cues      int
 	timing
 }
 
@@ -69,14 +72,17 @@ type seat struct {
 }
 
 // NewCompany returns one in which all the positions of a seat are vacant.
-func (c *Crew) NewCompany(all link.Seat, resolvers int, stagehand Stagehand, log *slog.Logger) *Company {
-	if c.small && fitsOne(resolvers, all) {
-		c.change(func() { c.home = true })
-	}
-	return &Company{
-		Crew: c, stagehand: stagehand, log: log, model: all, vacant: []dispatch.Range{all.Shards},
+func (c *Crew) NewCompany(
+	all link.Seat, resolvers int, footprint engine.Footprint, stagehand Stagehand, log *slog.Logger,
+) *Company {
+	company := &Company{
+		Crew: c, stagehand: stagehand, log: log, model: all, footprint: footprint, vacant: []dispatch.Range{all.Shards},
 		timing: timing{resolvers: resolvers},
 	}
+	if c.small && company.fitsHome() {
+		c.change(func() { c.home = true })
+	}
+	return company
 }
 
 // Cast is a play.Cast.
@@ -173,7 +179,7 @@ func (c *Company) Reach() (threads int, wait time.Duration) {
 	for _, h := range hands {
 		threads += h.Threads
 		if h != c.own {
-			wait = c.roundTrip()
+			wait = cmp.Or(c.roundTrip(), usualTrip)
 		}
 	}
 	return threads, wait

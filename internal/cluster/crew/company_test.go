@@ -4,15 +4,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/crew"
-	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
@@ -196,7 +195,7 @@ func TestJitterMovesNoTroupe(t *testing.T) {
 
 func TestTroupesAreSizedByThreadsAndSpeed(t *testing.T) {
 	inTheatre(t, 1, func(t *testing.T, th *theatre) {
-		th.crew.Hire([]link.Hand{{Instance: "wide", Threads: 4, Speed: 0.5}}, nil)
+		th.crew.Hire([]link.Hand{{Instance: "wide", Threads: 4, Speed: 0.5, Memory: 1 << 30}}, nil)
 		th.slowness["0"] = 2
 		th.mustPerform(calm)
 		if th.cast["0"] != positions/3 || th.cast["wide"] != 2*positions/3 {
@@ -225,8 +224,7 @@ func TestSmallExchangesAreSettledAtHome(t *testing.T) {
 		th.perCue = time.Microsecond
 		th.mustPerform(calm)
 		th.farCues = 0
-		all := link.Seat{Shards: dispatch.Range{To: positions}}
-		company := th.crew.NewCompany(all, 1000, th, slog.New(slog.DiscardHandler))
+		company := th.newCompany()
 		defer company.Dismiss()
 		for cue := (troupe.Cue{Afresh: true}); cue.Frontier < 10*exchanges; {
 			_, err := company.Cast(t.Context(), new(cue))
@@ -267,4 +265,66 @@ func TestASlowConductorResignsOnlyIfItHoldsThePlayUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoWorkerIsDealtMoreThanItsMemoryHoldsWhileOthersHaveRoom(t *testing.T) {
+	const each = 1 << 20
+	for seed := range *stories {
+		random := rand.New(rand.NewPCG(uint64(seed), 3))
+		inTheatre(t, 1, func(t *testing.T, th *theatre) {
+			th.footprint, th.cramped = engine.Footprint{Resolvers: each * positions}, seed%2 == 0
+			hands, all := []link.Hand{handOf(0)}, handOf(0).Memory
+			for number := range 1 + random.IntN(8) {
+				h := handOf(1 + number)
+				h.Threads, h.Memory = 1+random.IntN(16), 32<<20<<random.IntN(5)
+				hands, all = append(hands, h), all+h.Memory
+			}
+			th.crew.Hire(hands, nil)
+			company := th.newCompany()
+			defer company.Dismiss()
+			if _, err := company.Cast(t.Context(), &troupe.Cue{Afresh: true}); err != nil {
+				t.Fatal(err)
+			}
+			for _, h := range hands {
+				most := positions*h.Memory/all + 1
+				if !th.cramped {
+					most = max(most, engine.RoomIn(h.Memory)/each)
+				}
+				if got := th.cast[h.Instance]; int64(got) > most {
+					t.Errorf("seed %d: %+v has %d positions, and room for %d", seed, h, got, most)
+				}
+			}
+		})
+	}
+}
+
+func TestACrampedPlayKeepsASlowWorkerWhoseMemoryItNeeds(t *testing.T) {
+	for bytes, kept := range map[int64]bool{1 << 20: false, 8 << 30: true} {
+		inTheatre(t, 4, func(t *testing.T, th *theatre) {
+			th.footprint.Resolvers, th.cramped = bytes, true
+			th.slowness["2"] = 10
+			th.mustPerform(calm)
+			if (th.castings == 4) != kept {
+				t.Errorf("a play of %d bytes had %d castings", bytes, th.castings)
+			}
+		})
+	}
+}
+
+func TestTheRoundTripOfADistantCrewIsLearned(t *testing.T) {
+	inTheatre(t, 4, func(t *testing.T, th *theatre) {
+		th.distance, th.footprint.Resolvers = 200*time.Millisecond, 1<<60
+		th.crew.NoteTrip("2", time.Second)
+		th.crew.NoteTrip("2", th.distance)
+		company := th.newCompany()
+		defer company.Dismiss()
+		for frontier := range int64(exchanges) {
+			if _, err := company.Cast(t.Context(), &troupe.Cue{Afresh: frontier == 0, Frontier: frontier}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, wait := company.Reach(); wait != th.distance {
+			t.Errorf("an exchange is thought to take %v", wait)
+		}
+	})
 }

@@ -18,7 +18,7 @@ const (
 	mostBesideOwn = 10
 )
 
-// A Crew is the workers that a play may use. Hire and Describe may be called at any time.
+// A Crew is the workers that a play may use. Hire, NoteTrip and Describe may be called at any time.
 type Crew struct {
 	own *hand
 
@@ -40,6 +40,8 @@ type hand struct {
 	barredUntil time.Time
 	failures    int
 	failure     error
+	// trip is the quickest of the calls to it that take no work.
+	trip time.Duration
 	// lag is how long it has lately kept the others waiting. Only the company uses it.
 	lag time.Duration
 }
@@ -62,6 +64,15 @@ func (c *Crew) Hire(hired, reserves []link.Hand) {
 	c.reserves = reserves
 	for _, next := range hired {
 		c.add(next)
+	}
+}
+
+// NoteTrip takes the time of a call that gave a worker nothing to do.
+func (c *Crew) NoteTrip(instance string, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.hands, func(h *hand) bool { return h.Instance == instance }); i >= 0 {
+		c.hands[i].trip = min(cmp.Or(c.hands[i].trip, took), took)
 	}
 }
 

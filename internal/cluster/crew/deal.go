@@ -2,6 +2,7 @@ package crew
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func (c *Company) fill() error {
 		hands, c.forgone = c.takers(hands, held, positions), 0
 	}
 	seated := len(c.seats)
-	for i, count := range deal(hands, held, positions) {
+	for i, count := range c.deal(hands, held, positions) {
 		for count > 0 {
 			s := &seat{Seat: c.model, hand: hands[i]}
 			s.ID, s.Worker = rand.Uint64(), s.hand.Instance
@@ -84,17 +85,37 @@ func (c *Company) takers(hands []*hand, held map[*hand]int, positions int) []*ha
 }
 
 // deal returns how many of some positions each worker should take, so that the last of them has finished soonest.
-func deal(hands []*hand, held map[*hand]int, positions int) []int {
+func (c *Company) deal(hands []*hand, held map[*hand]int, positions int) []int {
 	counts, finish := make([]int, len(hands)), make([]float64, len(hands))
+	most := c.capacities(hands, held, positions)
 	for i, h := range hands {
 		finish[i] = (heldWeight*float64(held[h]) + 1) / h.power()
 	}
-	for range positions {
+	for positions > 0 {
 		i := slices.Index(finish, slices.Min(finish))
-		counts[i]++
+		if held[hands[i]]+counts[i] >= most[i] {
+			finish[i] = math.Inf(1)
+			continue
+		}
+		counts[i], positions = counts[i]+1, positions-1
 		finish[i] += 1 / hands[i].power()
 	}
 	return counts
+}
+
+// capacities returns how many positions each may hold once some more are dealt: as many as it has room for, or else
+// its part of all by its memory. So they always have enough between them.
+func (c *Company) capacities(hands []*hand, held map[*hand]int, positions int) []int {
+	most, each := make([]int, len(hands)), c.footprint.Resolvers/int64(c.model.Shards.Len())+1
+	var memory float64
+	for _, h := range hands {
+		memory, positions = memory+float64(h.Memory+1), positions+held[h]
+	}
+	for i, h := range hands {
+		part := math.Ceil(float64(positions) * float64(h.Memory+1) / memory)
+		most[i] = max(int(part), int((c.model.Casting.RoomIn(h.Memory, 0)-c.footprint.Troupe)/each))
+	}
+	return most
 }
 
 // loads returns the positions for each unit of power on the busiest worker: as it is, and if all were dealt anew.
@@ -105,7 +126,7 @@ func (c *Company) loads() (worst, best float64) {
 	if c.bestAt != changes {
 		c.best, c.bestAt = 0, changes
 		if hands, err := c.usable(); err == nil {
-			for i, count := range deal(hands, nil, c.model.Shards.Len()) {
+			for i, count := range c.deal(hands, nil, c.model.Shards.Len()) {
 				c.best = max(c.best, float64(count)/hands[i].power())
 			}
 		}

@@ -2,12 +2,10 @@ package crew_test
 
 import (
 	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/crew"
-	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
@@ -28,8 +26,7 @@ func TestAPodiumResignsSoonerThanSeatATroupe(t *testing.T) {
 			th.crew = crew.New(podium)
 			th.hire(1, 3)
 			story.prepare(th)
-			all := link.Seat{Shards: dispatch.Range{To: positions}}
-			company := th.crew.NewCompany(all, 1000, th, slog.New(slog.DiscardHandler))
+			company := th.newCompany()
 			defer company.Dismiss()
 			var err error
 			for cue := (troupe.Cue{Afresh: true}); cue.Frontier < 3*exchanges && !errors.Is(err, crew.ErrResigned); {

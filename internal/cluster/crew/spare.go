@@ -40,7 +40,7 @@ func (c *Company) findSpares(seats []*seat) {
 			})
 			if i >= 0 && s.Spare == "" {
 				s.spare, s.Spare = c.spares[i], c.spares[i].Instance
-				s.Room = s.Casting.RoomIn(min(s.hand.Memory, s.spare.Memory))
+				s.Budget = min(s.hand.Memory, s.spare.Memory)
 				c.spares = slices.Delete(c.spares, i, i+1)
 				c.stagehand.Seat(s.Spare, s.ID)
 			}

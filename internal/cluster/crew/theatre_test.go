@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/crew"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -33,6 +34,10 @@ type theatre struct {
 	crew *crew.Crew
 	// A position takes perCue in each exchange, and ten times that to cast. The conductor takes between.
 	perCue, between time.Duration
+	// distance is added to each round trip.
+	distance  time.Duration
+	footprint engine.Footprint
+	cramped   bool
 
 	mu sync.Mutex
 	// slowness multiplies a worker's times, and mishap is what its troupes end in.
@@ -93,7 +98,7 @@ func newTheatre(t *testing.T, workers int) *theatre {
 }
 
 func handOf(number int) link.Hand {
-	return link.Hand{Name: fmt.Sprint(number), Instance: fmt.Sprint(number), Threads: 1, Speed: 1}
+	return link.Hand{Name: fmt.Sprint(number), Instance: fmt.Sprint(number), Threads: 1, Speed: 1, Memory: 1 << 30}
 }
 
 func (th *theatre) hire(from, to int) {
@@ -184,7 +189,7 @@ func (th *theatre) turnFor(worker string, own *standIn, far *link.Cue, cue *trou
 	own.last = next
 	go func() {
 		defer close(next.done)
-		parallel.Sleep(own.life, roundTrip)
+		parallel.Sleep(own.life, roundTrip+th.distance)
 		if last != nil {
 			<-last.done
 		}
@@ -266,10 +271,14 @@ func (th *theatre) follow(
 	return &troupe.Answer{Findings: found, Bounds: [][]troupe.Point{points}}, err
 }
 
+func (th *theatre) newCompany() *crew.Company {
+	all := link.Seat{Shards: dispatch.Range{To: positions}, Casting: engine.Casting{Cramped: th.cramped}}
+	return th.crew.NewCompany(all, 1000, th.footprint, th, slog.New(slog.DiscardHandler))
+}
+
 // perform puts on a play as package play would, calls before ahead of each exchange, and checks all the answers.
 func (th *theatre) perform(before func(frontier int64)) (time.Duration, error) {
-	all := link.Seat{Shards: dispatch.Range{To: positions}}
-	company, began := th.crew.NewCompany(all, 1000, th, slog.New(slog.DiscardHandler)), time.Now()
+	company, began := th.newCompany(), time.Now()
 	defer func() {
 		company.Dismiss()
 		if len(th.troupes) > 0 {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/troupe"
 )
 
@@ -19,9 +19,10 @@ const (
 	playedPart = 0.125
 	// uneven is how much more than its part the busiest worker must hold before troupes move for that.
 	uneven = 1.3
-	// PerPlay is about how long playing one resolver again takes. Casting it takes perCasting and bytesPerActor.
+	// PerPlay is about how long playing one resolver again takes. Casting it takes perCasting.
 	PerPlay, perCasting = 10 * time.Microsecond, 40 * time.Microsecond
-	bytesPerActor       = 2 << 10
+	// A round trip takes usualTrip at most, unless calls without any work have taken longer.
+	usualTrip = 50 * time.Millisecond
 )
 
 // timing is what a company has learned of its exchanges.
@@ -49,7 +50,16 @@ type timing struct {
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
-func (t *timing) roundTrip() time.Duration { return cmp.Or(t.quickest, 50*time.Millisecond) }
+// roundTrip returns the part of an exchange that is no work. It is zero until there has been one.
+func (c *Company) roundTrip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	farthest := usualTrip
+	for _, s := range c.seats {
+		farthest = max(farthest, s.hand.trip)
+	}
+	return min(c.quickest, farthest)
+}
 
 // cost returns that of giving some workers a further load, while each begins afresh with its usual one.
 // It is no less than what the last move really took, so that moves which go badly become rarer.
@@ -168,11 +178,23 @@ func (c *Company) hurry(x *exchange) {
 	due, held := c.due(x), c.held()
 	for h, r := range x.runners {
 		load, takers := float64(held[h])/h.power(), float64(min(max(len(x.runners)-1, 1), mostTakers))
-		if len(r.awaited) > 0 && h.lag+spent-due > c.cost(load/takers, load) && c.bench(h) {
+		if len(r.awaited) > 0 && h.lag+spent-due > c.cost(load/takers, load) && c.fitsWithout(h) && c.bench(h) {
 			c.log.Info("moving troupes off a slow worker", "worker", h.Name, "usual", x.usual(), "waited", spent)
 			c.unseat(x, h)
 		}
 	}
+}
+
+// fitsWithout keeps a slow worker in a play that has run out of memory, unless the others have room for all of it.
+func (c *Company) fitsWithout(slow *hand) bool {
+	hands, _ := c.usable()
+	var room int64
+	for _, h := range hands {
+		if h != slow {
+			room += engine.RoomIn(h.Memory)
+		}
+	}
+	return !c.model.Casting.Cramped || room >= c.footprint.Resolvers
 }
 
 // paceSinceDealt is that of a heat of new troupes. If one was lost, the others had begun before that heat.
@@ -186,7 +208,7 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 	c.ended = time.Now()
 	took := c.ended.Sub(x.began)
 	if x.packed != nil {
-		c.quickest = min(c.roundTrip(), took)
+		c.quickest = min(cmp.Or(c.quickest, took), took)
 	}
 	due := c.due(x)
 	for h, r := range x.runners {
@@ -202,7 +224,7 @@ func (c *Company) learn(x *exchange, answers []*troupe.Answer) {
 		return
 	}
 	worst, best := c.loads()
-	work := max(x.usual()-c.quickest, 0)
+	work := max(x.usual()-c.roundTrip(), 0)
 	c.catchUp += playedPart * work.Seconds() / worst
 	c.forgone += time.Duration(float64(work) * (1 - best/worst))
 	if worst < uneven*best {
@@ -227,15 +249,13 @@ func (c *Company) isBetterAtHome(answers []*troupe.Answer, took time.Duration) b
 		host = c.seats[0].hand
 	}
 	threads := time.Duration(host.Threads)
-	c.waited = max(c.waited+min(took, 2*c.quickest)-2*time.Duration(useful)*PerPlay/threads, 0)
+	c.waited = max(c.waited+min(took, 2*c.quickest, 2*usualTrip)-2*time.Duration(useful)*PerPlay/threads, 0)
 	return c.waited > time.Second/2+2*time.Duration(c.resolvers)*perCasting/threads && host.failures == 0 &&
-		fitsOne(c.resolvers, c.model)
+		c.fitsHome()
 }
 
-// fitsOne reports whether this process has room for one troupe of everybody.
-func fitsOne(resolvers int, all link.Seat) bool {
-	return int64(resolvers)*bytesPerActor < all.Casting.Room()
-}
+// fitsHome reports whether this process has room for the whole play.
+func (c *Company) fitsHome() bool { return c.footprint.Alone() < c.model.Casting.Room(0) }
 
 // resigns reports whether a conductor that was too slow for a troupe has since taken longer over its own part than a
 // whole new crew would to catch up.

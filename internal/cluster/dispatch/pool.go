@@ -127,6 +127,7 @@ type member struct {
 	id           MemberID
 	relay        bool
 	threads      int
+	memory       int64
 	engaged      int                 // threads
 	heard        int                 // tick
 	shunned      int                 // until this tick
@@ -253,7 +254,7 @@ func (p *Pool[R]) eligible(local bool) []*member {
 
 // preferred is eligible without the members who do not suit the round, unless there are no others.
 func (p *Pool[R]) preferred(r *round[R]) []*member {
-	all := p.eligible(r.Local)
+	all := r.roomy(p.eligible(r.Local))
 	if good := filter(all, func(m *member) bool { return p.suits(m, r) }); len(good) > 0 {
 		return good
 	}
@@ -272,7 +273,7 @@ func (p *Pool[R]) idle(r *round[R], local bool) []*member {
 }
 
 func (p *Pool[R]) suits(m *member, r *round[R]) bool {
-	return p.trusted(m) && !r.failed[m] && m.threadsFor(&r.Round) > 0
+	return p.trusted(m) && !r.failed[m] && m.memory >= r.leastMemory && m.threadsFor(&r.Round) > 0
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

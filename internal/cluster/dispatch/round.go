@@ -67,6 +67,8 @@ type round[R any] struct {
 	doubles  []double[R]
 	// failed holds the members who reported an error. The task may be to blame, so other rounds still use them.
 	failed map[*member]bool
+	// leastMemory is more than that of any member who has run out.
+	leastMemory int64
 }
 
 type share struct {
@@ -198,7 +200,9 @@ func (p *Pool[R]) Fail(from MemberID, ticket Ticket, err error) {
 		return
 	}
 	pc.round.failed[pc.holder] = true
-	pc.failures++
+	if !LacksMemory(err) || !p.outgrow(pc.round, pc.holder) {
+		pc.failures++
+	}
 	if pc.failures >= maxFailures || errors.Is(err, ErrConflict) {
 		p.end(pc.round, err)
 		return

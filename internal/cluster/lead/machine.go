@@ -78,6 +78,7 @@ type run struct {
 	early        []journal.Seal // of its first phases, while the others are being computed
 	alarm        string         // to be raised
 	halt         string         // the reason, to be saved
+	had          journal.Memory // as in an OutgrownError, if that is the reason
 }
 
 // Machine is one coordinator's view of the runs. It is not safe for concurrent use.
@@ -87,6 +88,7 @@ type Machine struct {
 	now         int
 	threads     int
 	staff       Staff
+	memory      journal.Memory
 	use         Use
 	version     uint64
 	stirred     int // tick at which a run last came or was begun
@@ -222,12 +224,15 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	current := r.computing.Inputs == r.Inputs && !r.abandoned
 	r.computing, r.abandoned = nil, false
 	r.early = nil
+	outgrown, lacksMemory := errors.AsType[OutgrownError](err)
 	switch {
 	case !current, r.displaced && errors.Is(err, context.Canceled):
 	case err == nil:
 		r.seals = seals
 	case errors.Is(err, dispatch.ErrConflict):
 		r.alarm = err.Error()
+	case lacksMemory:
+		r.halt, r.had = err.Error(), outgrown.Had
 	case fault.KindOf(err) == fault.Unavailable: // It is not the run's fault.
 		m.backOff(r)
 	default:
@@ -259,7 +264,7 @@ func (m *Machine) update(state journal.Run) {
 	if r.Inputs != state.Inputs || state.Halted != "" {
 		r.seals = nil
 		r.alarm = ""
-		r.halt = ""
+		r.halt, r.had = "", journal.Memory{}
 		r.failures = 0
 		r.setbacks = 0
 	}
@@ -282,7 +287,7 @@ func (m *Machine) decide() {
 	}
 	m.runs = slices.DeleteFunc(m.runs, func(r *run) bool {
 		// A write's answer can overtake Changes, which must not then bring back an older state.
-		over := !m.wanted(r) && !r.writing && r.computing == nil && r.Version <= m.version
+		over := !m.wanted(r) && !r.AwaitsMemory() && !r.writing && r.computing == nil && r.Version <= m.version
 		if over {
 			delete(m.byName, r.Name)
 		}
@@ -300,8 +305,9 @@ func (m *Machine) wanted(r *run) bool { return r.Pending() && r.Model == m.model
 // advance begins to compute along with the claim, which is seldom refused.
 func (m *Machine) advance(r *run, busy *workload, able bool) {
 	priority := m.priority(r)
-	due := m.wanted(r) && (priority != dispatch.Unattended || !m.OnlyAwaited)
-	mine := due && (r.Coordinator == m.name || r.claiming)
+	resumes := m.mayResume(r, able)
+	due := (m.wanted(r) || resumes) && (priority != dispatch.Unattended || !m.OnlyAwaited)
+	mine := due && !resumes && (r.Coordinator == m.name || r.claiming)
 	c := r.computing
 	switch {
 	case c == nil || r.abandoned:
@@ -319,6 +325,8 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 		return
 	}
 	switch {
+	case resumes:
+		m.claim(r)
 	case r.early != nil && mine && !r.abandoned:
 		m.sealEarly(r)
 	case r.computing != nil:
@@ -328,8 +336,11 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	case mine && (r.seals != nil || r.alarm != ""):
 		m.seal(r)
 	case mine && r.halt != "":
-		m.beginWrite(r)
-		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
+		if m.memory.Coordinator >= m.leastToLead(r) { // Otherwise a larger peer takes it over.
+			m.beginWrite(r)
+			m.actions.Halt = append(m.actions.Halt,
+				journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt, Outgrown: r.had})
+		}
 	case mine || m.myTurn(r, able, m.room(busy)):
 		m.admit(r, mine, busy)
 	}

@@ -21,6 +21,9 @@ type Standing struct {
 	Version uint64
 	// Awaited names the runs that it has just been asked about.
 	Awaited []string
+	// Memory is its own budget, and OutgrownBy names the runs for which that is too little.
+	Memory     int64
+	OutgrownBy []string
 	Use
 }
 
@@ -42,7 +45,10 @@ func (m *Machine) InTouch() bool {
 
 // Standing returns what to tell the peers, several times a second.
 func (m *Machine) Standing() Standing {
-	return Standing{Able: m.able(), Version: m.version, Awaited: m.askedAbout(), Use: m.use}
+	return Standing{
+		Able: m.able(), Version: m.version, Awaited: m.askedAbout(), Use: m.use,
+		Memory: m.memory.Coordinator, OutgrownBy: m.outgrownBy(),
+	}
 }
 
 func (m *Machine) able() bool { return m.threads > 0 && m.InTouch() }
@@ -85,12 +91,13 @@ func (m *Machine) myTurn(r *run, able bool, room Room) bool {
 	if len(m.peers) < m.peerCount && m.now <= dispatch.Silence {
 		return false // It has only just started, and the leader may be well.
 	}
-	if m.keepsTruce(r) || m.awaitsPeers() {
+	least := m.leastToLead(r)
+	if m.keepsTruce(r) || m.awaitsPeers() || m.memory.Coordinator < least {
 		return false
 	}
 	return !slices.ContainsFunc(m.peers, func(p *peer) bool {
 		switch {
-		case m.now-p.heard >= dispatch.Silence, able && !p.Able:
+		case m.now-p.heard >= dispatch.Silence, able && !p.Able, p.Memory < least:
 			return false
 		case p.Version < r.Version && m.now-r.seen >= outOfTouch:
 			return false // Its replica is not telling it about the run.

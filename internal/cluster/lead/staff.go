@@ -3,6 +3,7 @@ package lead
 import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // A run costs least on one worker: nothing is learned twice, no result travels, and nobody waits for a slower machine.
@@ -17,8 +18,8 @@ const (
 	runsPerThread = 2
 	// A run keeps one thread busy for each resolversPerThread, but no more than mostThreads on one worker.
 	resolversPerThread, mostThreads = 4000, 16
-	// A run whose overload is played takes about so many bytes, and so many more for each resolver.
-	bytesPerRun, bytesPerResolver = 64 << 20, 1000
+	// A run takes about so many bytes besides its play.
+	bytesPerRun = 44 << 20
 	// maxSpread bounds the background runs whose results one coordinator merges.
 	maxSpread = 32
 	// There are runs enough if fewer than one worker in spareOneIn would have none.
@@ -102,7 +103,8 @@ func (m *Machine) plan(r *journal.Run, priority dispatch.Priority, busy *workloa
 		return c
 	}
 	threads := int(min(max(r.Resolvers/resolversPerThread, 1), mostThreads))
-	perWorker, fit := staff.Threads/max(staff.Workers, 1), staff.Memory/(bytesPerRun+r.Resolvers*bytesPerResolver)
+	bytes := bytesPerRun + engine.FootprintOf(r.Resolvers, engine.UsualSites).Alone()
+	perWorker, fit := staff.Threads/max(staff.Workers, 1), staff.Memory/bytes
 	fitsOne := staff.Workers > 0 && fit >= int64(staff.Workers)
 	needsNoMore := r.Resolvers <= int64(perWorker)*resolversPerThread || m.hasPlenty(busy)
 	c.Whole = priority == dispatch.Background && !r.KeepsRecords() && fitsOne && needsNoMore

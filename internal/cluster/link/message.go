@@ -201,7 +201,11 @@ func Failure(err error) *fault.Error {
 	if err == nil {
 		return nil
 	}
-	return &fault.Error{Kind: fault.KindOf(err), Message: err.Error()}
+	failure := &fault.Error{Kind: fault.KindOf(err), Message: err.Error()}
+	if dispatch.LacksMemory(err) {
+		failure.Code = dispatch.NoMemory
+	}
+	return failure
 }
 
 // Blob answers a Want.

@@ -17,6 +17,8 @@ type Brief struct {
 	// Key names the play, however far it has come. Began is by the leader's clock, and lines plays up for memory.
 	Key   string
 	Began time.Time
+	// Attempt is drawn each time that a leader takes the play up. The Stop of an earlier one does not end it.
+	Attempt uint64
 	// Play is the packed engine.Play. Without it, a worker that is not conducting it answers ErrGone.
 	Play []byte
 	// Hired holds workers to add to the crew. Reserves holds idle ones, who may take the place of any that it loses.
@@ -108,8 +110,8 @@ type Seat struct {
 	// Only a cue that begins afresh needs the rest.
 	Shards  dispatch.Range
 	Casting engine.Casting
-	// Room is that of both copies, if it begins with a spare.
-	Room int64
+	// Budget is the lesser of both copies' workers, if it begins with a spare.
+	Budget int64
 	// Began is as in the Brief.
 	Began time.Time
 }

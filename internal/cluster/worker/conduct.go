@@ -38,6 +38,9 @@ type play struct {
 	*computation
 	crew  *crew.Crew
 	began time.Time
+	// cramped is as in the engine.Play, and attempt that of the latest brief. The lock of the plays guards that.
+	cramped bool
+	attempt uint64
 	// order is that of the latest brief, without the Brief.
 	order atomic.Pointer[link.Order]
 	// lease ends the play once nobody has asked for it in an orphan's life.
@@ -72,6 +75,15 @@ func (ps *plays) keys() []string {
 	return slices.Sorted(maps.Keys(ps.byKey))
 }
 
+// stop ends a play, unless it has been taken up again since.
+func (ps *plays) stop(brief *link.Brief) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.byKey[brief.Key]; p != nil && p.attempt == brief.Attempt {
+		p.drop()
+	}
+}
+
 // playFor returns the play that an order's brief is about, and begins it if it can.
 func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	brief := order.Brief
@@ -82,21 +94,20 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	if p == nil && (from == nil || w.node.Podium && len(brief.Hired) == 0) {
 		return nil, link.ErrGone
 	}
-	if p != nil {
-		if !brief.Stop { // That comes without an order.
-			p.lease.Reset(orphanLife)
-			p.order.Store(&order)
-			p.crew.Offer(brief.Spares)
-			p.crew.Hire(brief.Hired, brief.Reserves)
-		}
+	if p != nil && (from == nil || p.cramped || !from.Cramped) {
+		p.lease.Reset(orphanLife)
+		p.take(order, brief)
 		return p, nil
+	}
+	if p != nil { // It must begin again with less.
+		p.drop()
 	}
 	w.engage(&order)
 	w.conducted.Inc()
 	w.log.Log(context.Background(), order.LogLevel(), "conducting a play",
 		"run", order.Claim.Run, "play", from.String())
 	own := link.Hand{Name: w.node.Name, Instance: w.node.Instance, Threads: w.node.Threads, Speed: 1}
-	own.Podium = w.node.Podium
+	own.Podium, own.Memory = w.node.Podium, w.node.Memory
 	if i := slices.IndexFunc(brief.Hired, func(h link.Hand) bool { return h.Instance == own.Instance }); i >= 0 {
 		own = brief.Hired[i]
 	}
@@ -104,11 +115,9 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	p = &play{Worker: w, computation: c, crew: crew.New(own), began: brief.Began, over: make(chan struct{})}
 	p.lease = time.AfterFunc(orphanLife, p.end)
 	context.AfterFunc(life, p.end)
-	p.order.Store(&order)
 	p.told.Store(new(telling))
-	p.settling = make(chan struct{}, 1)
-	p.crew.Offer(brief.Spares)
-	p.crew.Hire(brief.Hired, brief.Reserves)
+	p.cramped, p.settling = from.Cramped, make(chan struct{}, 1)
+	p.take(order, brief)
 	if brief.Small {
 		p.crew.ExpectSmall()
 	}
@@ -133,9 +142,22 @@ func (w *Worker) playFor(order link.Order, from *engine.Play) (*play, error) {
 	return p, nil
 }
 
+// take is called with the lock of the plays held.
+func (p *play) take(order link.Order, brief *link.Brief) {
+	p.attempt = brief.Attempt
+	p.order.Store(&order)
+	p.crew.Offer(brief.Spares)
+	p.crew.Hire(brief.Hired, brief.Reserves)
+}
+
 func (p *play) end() {
 	p.plays.mu.Lock()
 	defer p.plays.mu.Unlock()
+	p.drop()
+}
+
+// drop is end with the lock held.
+func (p *play) drop() {
 	maps.DeleteFunc(p.plays.byKey, func(_ string, other *play) bool { return other == p })
 	p.lease.Stop()
 	p.computations.close(p.computation)
@@ -143,6 +165,11 @@ func (p *play) end() {
 
 // brief returns how a play stands, once it is over or a moment has passed.
 func (w *Worker) brief(ctx context.Context, order link.Order) (*link.Report, error) {
+	report := new(link.Report)
+	if order.Brief.Stop {
+		w.plays.stop(order.Brief)
+		return report, nil
+	}
 	var from *engine.Play
 	if order.Brief.Play != nil {
 		from = new(engine.Play)
@@ -153,11 +180,6 @@ func (w *Worker) brief(ctx context.Context, order link.Order) (*link.Report, err
 	p, err := w.playFor(order, from)
 	if err != nil {
 		return nil, err
-	}
-	report := new(link.Report)
-	if order.Brief.Stop {
-		p.end()
-		return report, nil
 	}
 	report.Done, err = p.await(ctx)
 	report.Resigned = errors.Is(err, crew.ErrResigned)
@@ -227,7 +249,7 @@ func (p *play) conduct(ctx context.Context, from *engine.Play) error {
 	defer p.giveWay()
 	go p.renewSeats(ctx)
 	conductor := engine.Rehearsal{
-		Job: job, Round: p.round, Threads: p.node.Threads,
+		Job: job, Round: p.round, Threads: p.node.Threads, Beside: max(len(p.plays.keys())-1, 0),
 		Cast: func(casting engine.Casting) engine.Company { return p.cast(ctx, job, casting) },
 	}
 	asked, due := time.Now(), time.Now().Add(tellEvery)
@@ -263,7 +285,7 @@ func (p *play) giveWay() {
 func (p *play) cast(life context.Context, job *engine.Job, casting engine.Casting) engine.Company {
 	all := link.Seat{Shards: dispatch.Range{To: job.Shards()}, Casting: casting, Began: p.began}
 	log := p.log.With("run", p.Claim.Run, "lottery", casting.Lottery.Number)
-	company := p.crew.NewCompany(all, job.Roster().Len(), p, log)
+	company := p.crew.NewCompany(all, job.Roster().Len(), job.Footprint(), p, log)
 	cast := func(ctx context.Context, cue *troupe.Cue) (answers []*troupe.Answer, err error) {
 		p.giveWay()
 		if !p.crew.Alone() {

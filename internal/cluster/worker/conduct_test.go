@@ -101,6 +101,21 @@ func TestAStopGivesThePlayNoOrder(t *testing.T) {
 	})
 }
 
+func TestTheStopOfAnEarlierAttemptEndsNoPlay(t *testing.T) {
+	withWorker(t, func(t *testing.T, w *Worker) {
+		order, play := storm()
+		key := order.PlayKey(play)
+		for attempt, cramped := range []bool{false, false, true} {
+			play.Cramped = cramped
+			briefed(t, w, order, link.Brief{Key: key, Attempt: uint64(1 + attempt), Play: must.Have(link.Pack(play))})
+			briefed(t, w, link.Order{}, link.Brief{Key: key, Attempt: uint64(attempt), Stop: true})
+			if p := w.plays.byKey[key]; p == nil || p.cramped != cramped {
+				t.Fatalf("attempt %d has been stopped, or goes on with the memory of the last", attempt)
+			}
+		}
+	})
+}
+
 // The conductor falls silent until its seat has expired. A frozen coordinator then passes on a cue that it was holding.
 func TestALateCopyOfACueChangesNoPlay(t *testing.T) {
 	withWorker(t, func(t *testing.T, w *Worker) {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/crew"
@@ -65,11 +66,16 @@ func (p *play) renewSeats(ctx context.Context) {
 	}
 }
 
-// post gives an order that has no answer, and may be lost.
+// post gives an order that has no answer, and may be lost. It takes no work, so it shows the worker's distance.
 func (p *play) post(instance string, order link.Order) {
 	if instance == p.node.Instance {
 		_, _ = p.answerCall(context.Background(), &link.Call{Order: order})
 		return
 	}
-	go func() { _, _ = p.inputs.current().Call(context.Background(), instance, order) }()
+	go func() {
+		began := time.Now()
+		if _, err := p.inputs.current().Call(context.Background(), instance, order); err == nil {
+			p.crew.NoteTrip(instance, time.Since(began))
+		}
+	}()
 }

@@ -75,7 +75,7 @@ func (w *Worker) seatFor(order link.Order, place link.Seat, afresh bool) (*seat,
 			others++
 		}
 	}
-	room := cmp.Or(place.Room, place.Casting.Room()) / int64(1+3*others)
+	room := place.Casting.RoomIn(cmp.Or(place.Budget, memory.Budget()), others)
 	s := &seat{Seat: place, room: room, moved: make(chan struct{})}
 	s.spare.Store(spare)
 	if order.Cue != nil {

@@ -24,15 +24,15 @@ type Casting struct {
 
 func (c Casting) threadsOf(all int) int { return min(all, cmp.Or(c.Threads, all)) }
 
-// Room returns the bytes that a process may spend on playing more quickly.
-func (c Casting) Room() int64 { return c.RoomIn(memory.Budget()) }
+// Room returns the bytes that a process may spend on playing more quickly, beside so many other plays.
+func (c Casting) Room(others int) int64 { return c.RoomIn(memory.Budget(), others) }
 
-// RoomIn is Room for a process with some budget.
-func (c Casting) RoomIn(budget int64) int64 {
+// RoomIn is Room for a process with some budget. The others keep what they were given, so each further one gets less.
+func (c Casting) RoomIn(budget int64, others int) int64 {
 	if c.Cramped {
 		return 0
 	}
-	return budget / 3
+	return RoomIn(budget) / int64(1+3*others)
 }
 
 // Unlearned returns the same job with a root that has learned nothing. How far an actor is played at a time depends on
@@ -79,7 +79,7 @@ func (j *Job) Alone(c Casting, threads int) Company {
 	threads = c.threadsOf(threads)
 	cast := func(ctx context.Context, cue *troupe.Cue) (_ []*troupe.Answer, err error) {
 		if all == nil {
-			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, c.Room())
+			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, c.Room(0))
 		}
 		if err != nil {
 			return nil, err

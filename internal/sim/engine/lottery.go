@@ -156,7 +156,7 @@ func (h *holding) newStage() play.Stage {
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
 		Schedule: h.Job.schedule.Under(h.order.Terms), Resolvers: h.Job.roster.Len(),
-		Cast: cast, Until: h.casting().Until, Slack: slack, Room: h.casting().Room(),
+		Cast: cast, Until: h.casting().Until, Slack: slack, Room: h.casting().Room(h.Beside),
 		WithoutFigures: h.order.Lottery != load.Lottery{}, MostThreads: h.Threads, Abreast: h.order.Lottery.Number > 1,
 	}
 }

@@ -31,6 +31,8 @@ type Play struct {
 	Cramped bool
 	// Presumes has it tell at once when it has Settled.
 	Presumes bool
+	// Accompanied is set for the records' play if further lotteries begin together with it.
+	Accompanied bool
 	// Legs holds the phases so far. Only the last can be unfinished.
 	Legs []leg
 	// Settled is set, while it goes on, if it has dropped queries and seems to be done with that.
@@ -136,11 +138,13 @@ type Audience struct {
 }
 
 // Conduct takes a play on in this process, and returns it as it stands at its end. It adds up the load, and corrects
-// the shares. Any process may do that for another's rehearsal, so it uses only Job, Round, Cast, Threads and Due.
+// the shares. Any process may do that for another's rehearsal, so it uses only the fields that it copies.
 func (r *Rehearsal) Conduct(ctx context.Context, p *Play, audience Audience) (*Play, error) {
 	h := holding{
-		Rehearsal: &Rehearsal{Job: r.Job, Round: r.Round, Cast: r.Cast, Threads: r.Threads, Due: r.Due},
-		order:     p, audience: audience, legs: slices.Clone(p.Legs[:min(p.finished(), len(p.Legs))]),
+		Rehearsal: &Rehearsal{
+			Job: r.Job, Round: r.Round, Cast: r.Cast, Threads: r.Threads, Beside: r.Beside, Due: r.Due,
+		},
+		order: p, audience: audience, legs: slices.Clone(p.Legs[:min(p.finished(), len(p.Legs))]),
 	}
 	if p.finished() == p.phases() {
 		return p, nil

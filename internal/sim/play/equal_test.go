@@ -115,6 +115,11 @@ func holdWith(t *testing.T, config troupe.Config, seed uint64, withoutFigures bo
 		if rounds%3 == 2 { // It then begins a round with some final seconds unread.
 			budget = p.Events
 		}
+		p.WatchIntray(func(unread int64) {
+			if unread > 0 {
+				t.Errorf("an early answer is added to %d final seconds that are unread", unread)
+			}
+		})
 		must.Have(0, p.Advance(t.Context(), stop, budget))
 		if random.IntN(4) == 0 {
 			p.Settle()

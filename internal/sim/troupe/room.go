@@ -13,6 +13,15 @@ const MostRation = 16
 // entryBytes is about what an entry takes: as a line, as one that has been told, and as a ticket.
 const entryBytes = 64
 
+// BytesPerSite is about what a part takes for each, however few its actors are: its sheet, and two volumes of bounds.
+const BytesPerSite = 400 << 10
+
+// mostParts returns how many a tier has room for.
+func (t *Troupe) mostParts() int {
+	const always = 16 << 20
+	return max(int(max(t.Room/2, always)/BytesPerSite)/max(len(t.Root.Sites), 1), 1)
+}
+
 // entriesEach returns its ration: how many entries an actor may have before a cue's Ahead, and as many after that.
 func (t *Troupe) entriesEach() int {
 	const least = 2

@@ -16,6 +16,14 @@ func (c *Cluster) LimitMemory(budget int64) { limit(budget, slices.Concat(c.coor
 // LimitWorkers is LimitMemory for the workers alone.
 func (c *Cluster) LimitWorkers(budget int64) { limit(budget, c.workers) }
 
+// MixWorkers is LimitWorkers, and gives each some threads in turn. They still keep to their share of the cores.
+func (c *Cluster) MixWorkers(budget int64, threads []int) {
+	for i, n := range c.workers {
+		n.command = append(n.command, "--threads", fmt.Sprint(threads[i]))
+	}
+	c.LimitWorkers(budget)
+}
+
 func limit(budget int64, nodes []*node) {
 	kill(nodes...)
 	for _, n := range nodes {
