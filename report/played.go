@@ -114,6 +114,39 @@ func (p Phase) AtLeast(count int64) string {
 	return "at least " + display.Count(count)
 }
 
+// PlayedSites returns Sites without the load of the time that was not played, which is that of a root that drops
+// nothing. Needed stays, since it is defined by such a root.
+func (p Phase) PlayedSites() []Site {
+	sites := slices.Clone(p.Sites)
+	for i := 0; i < len(sites) && !p.PlayedUntil.IsZero(); i++ {
+		p.cutAtPlaysEnd(&sites[i].UDP)
+		p.cutAtPlaysEnd(&sites[i].TCP)
+	}
+	return sites
+}
+
+func (p Phase) cutAtPlaysEnd(l *Load) {
+	days := max(int(p.PlayedUntil.Sub(p.From)/(24*time.Hour)), 0)
+	l.Daily, l.DailyServed, l.Offered = display.First(l.Daily, days), display.First(l.DailyServed, days), 0
+	for _, queries := range l.Daily {
+		l.Offered += queries
+	}
+	l.Offered = max(l.Offered, l.Dropped)
+	l.Bursts = slices.DeleteFunc(slices.Clone(l.Bursts), func(b Burst) bool { return !b.From.Before(p.PlayedUntil) })
+	if l.MoreBursts != nil && l.MoreBursts.Dropped == 0 {
+		l.MoreBursts = nil
+	}
+	if l.PeakAt.Before(p.PlayedUntil) {
+		return
+	}
+	l.Peak, l.PeakAt, l.Busiest = 0, time.Time{}, nil
+	for _, b := range l.Bursts {
+		if b.Peak > l.Peak && b.PeakAt.Before(p.PlayedUntil) {
+			l.Peak, l.PeakAt = b.Peak, b.PeakAt
+		}
+	}
+}
+
 // roughly words a time in its largest unit only.
 func roughly(seconds int64) string {
 	for _, unit := range []int64{24 * 3600, 3600, 60} {

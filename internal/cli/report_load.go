@@ -37,11 +37,12 @@ func (v reportView) load(phase report.Phase) {
 	if len(phase.Sites) == 0 || !phase.Complete {
 		return
 	}
+	phase.Sites = phase.PlayedSites()
 	v.heading("Load on the root in " + phase.Step + ", in queries a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
 		rows = append(rows, laneRow(site.Name, "UDP", site.UDP, phase))
-		if site.TCP.Peak > 0 {
+		if site.TCP.Peak+site.TCP.Needed > 0 {
 			rows = append(rows, laneRow("", "TCP", site.TCP, phase))
 		}
 	}
@@ -57,7 +58,7 @@ func (v reportView) load(phase report.Phase) {
 		v.line(faint("  A capacity that changes is that of the moment at which most was needed."))
 	}
 	if !phase.PlayedUntil.IsZero() {
-		v.line(faint("  Nothing that is dropped or retried after " + display.Time(phase.PlayedUntil) + " is counted."))
+		v.line(faint("  Only what is needed goes beyond " + display.Time(phase.PlayedUntil) + ", when the play ended."))
 	}
 	v.steadyLoad(phase)
 	v.bursts(busiestSite(phase))
@@ -67,16 +68,16 @@ func (v reportView) load(phase report.Phase) {
 // laneRow leaves blank what a report of an earlier model does not have.
 func laneRow(site, transport string, load report.Load, phase report.Phase) []any {
 	var needed, offered any = "", ""
-	if load.Offered > 0 {
-		needed, offered = load.Needed, load.Offered
+	if load.Offered+load.Needed > 0 {
+		needed, offered = load.Needed, phase.AtLeast(load.Offered)
 	}
 	capacity := capacityCell(load.CapacityWhenNeeded())
 	if then := load.CapacityWhenNeeded(); then != nil && load.Needed > *then {
 		needed = bad(display.Count(load.Needed))
 	}
 	return []any{
-		site, transport, capacity, needed, peakCell(load), peakTime(load.Peak, load.PeakAt),
-		offered, load.Dropped, overloadCell(load.OverloadedSeconds, phase),
+		site, transport, capacity, needed, peakCell(load, phase), peakTime(load.Peak, load.PeakAt),
+		offered, phase.AtLeast(load.Dropped), overloadCell(load.OverloadedSeconds, phase),
 	}
 }
 
@@ -105,11 +106,13 @@ func (v reportView) steadyLoad(phase report.Phase) {
 }
 
 func overloadCell(seconds int64, phase report.Phase) any {
-	if seconds == 0 && !phase.PlayedUntil.IsZero() {
-		return "not known"
-	}
-	if seconds == 0 {
+	switch played := phase.PlayedUntil.IsZero(); {
+	case seconds == 0 && played:
 		return "no"
+	case seconds == 0:
+		return "not known"
+	case !played:
+		return bad("at least " + display.Duration(seconds))
 	}
 	return bad(display.Duration(seconds))
 }
@@ -145,9 +148,9 @@ func (v reportView) bursts(site report.Site) {
 
 func isEstimate(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }
 
-func peakCell(load report.Load) any {
-	peak := display.Count(load.Peak)
-	if isEstimate(load) {
+func peakCell(load report.Load, phase report.Phase) any {
+	peak := phase.AtLeast(load.Peak)
+	if isEstimate(load) && phase.PlayedUntil.IsZero() {
 		peak = "~" + peak
 	}
 	if load.Dropped > 0 {

@@ -50,6 +50,20 @@ func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query request)
 	return err
 }
 
+// Exposure says who trusts a stolen key at the end of the last report. It is nil if no key has been stolen by then.
+func (b brief) Exposure() *badge {
+	steps := b.Computed()
+	if len(steps) == 0 || steps[len(steps)-1].Exposed == nil {
+		return nil
+	}
+	last := steps[len(steps)-1]
+	text := fmt.Sprintf("After %s, %s.", last.Name(), last.Exposed)
+	if users := last.Exposed.Users; users > 0 {
+		text += fmt.Sprintf(" So the thief can forge answers for %s of all users.", display.Percent(users, b.Shown.Users))
+	}
+	return &badge{exposureTile(last).Class, text}
+}
+
 // Assumptions lists what the decision rests on, the gravest first, and counts those for which the page has no room.
 func (b brief) Assumptions() []string {
 	const most = 8

@@ -46,6 +46,11 @@ func (v *view) PlayedUntil() time.Time {
 	return time.Time{}
 }
 
+// AtLeast words a count to which the time that was not played could add.
+func (v *view) AtLeast(count int64) string {
+	return report.Phase{PlayedUntil: v.PlayedUntil()}.AtLeast(count)
+}
+
 // Unplayed is the warning that a page about the run carries if the play ended early. It is otherwise empty.
 func (v *view) Unplayed() string {
 	if until := v.PlayedUntil(); !until.IsZero() {
@@ -57,7 +62,7 @@ func (v *view) Unplayed() string {
 func (v *view) siteLoads() []siteLoad {
 	var sites []siteLoad
 	for _, s := range v.Computed() {
-		for i, site := range s.Sites {
+		for i, site := range s.PlayedSites() {
 			if i == len(sites) {
 				sites = append(sites, siteLoad{
 					[2]lane{{Site: site.Name, Transport: "UDP"}, {Site: site.Name, Transport: "TCP"}},

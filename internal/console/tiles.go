@@ -102,6 +102,9 @@ func (v *view) overloadTile() tile {
 	switch {
 	case overloaded > 0:
 		t.Class, t.Note = "bad", "for up to "+display.Duration(longest)
+		if !v.PlayedUntil().IsZero() {
+			t.Note = "the worst for at least " + display.Duration(longest)
+		}
 		if v.ForecastFrom() != nil {
 			t.Note += ", with the forecast"
 		}

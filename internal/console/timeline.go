@@ -25,7 +25,7 @@ func tip(lines ...string) string { return strings.Join(lines, "\n") }
 func between(w chart.Window) string { return display.Time(w.From) + " to " + display.Time(w.To) }
 
 // Flags names the steps above the timeline.
-func (v *view) Flags() chart.Flags {
+func (v *view) Flags() []chart.Flags {
 	var flags []chart.Flag
 	window := v.window()
 	for _, s := range v.Steps[1:] {
@@ -83,7 +83,7 @@ func (v *view) overTime(title string, height int, scale chart.Scale) *chart.Char
 func (v *view) shade(c *chart.Chart) {
 	v.shadeUnplayed(c)
 	if first := v.ForecastFrom(); first != nil {
-		c.Shade("forecast", chart.Window{From: first.From, To: v.Plan.Time(v.Plan.End)}, "forecast")
+		c.Shade("forecast", chart.Window{From: first.From, To: v.Plan.Time(v.Plan.End)}, "")
 	}
 	if i := slices.IndexFunc(v.Steps, func(s step) bool { return !s.Complete }); i >= 0 {
 		c.Shade("uncomputed", chart.Window{From: v.Steps[i].From, To: v.Plan.Time(v.Plan.End)}, v.Missing())

@@ -137,7 +137,7 @@ func (c *Chart) box(period Window, box Box) {
 	const thinnest = 0.12 // A failure of seconds must still show among years.
 	box.X = c.Window.X(period.From)
 	box.Width = max(c.Window.X(period.To)-box.X, thinnest)
-	if box.Width < textWidth(box.Label) {
+	if box.Width < strips[0].textWidth(box.Label) {
 		box.Label = ""
 	}
 	c.Boxes = append(c.Boxes, box)

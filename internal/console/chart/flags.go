@@ -9,12 +9,17 @@ import (
 )
 
 const (
-	// narrowestPlot is a width in pixels. The style sheet hides the labels of a narrower plot.
-	narrowestPlot = 720
-	letterPixels  = 7.5
-	rowPixels     = 20
-	mostRows      = 4
+	letterPixels = 7.5
+	rowPixels    = 20
 )
+
+// A strip is the room for flags on the plots from some width up. The style sheet shows the widest that fits.
+type strip struct {
+	class                 string
+	pixels, rows, letters int
+}
+
+var strips = []strip{{"wide", 720, 4, 24}, {"narrow", 240, 8, 14}}
 
 // A Flag is a label on a pole, standing above a chart.
 type Flag struct {
@@ -30,31 +35,39 @@ func (f Flag) Pixels() float64 { return math.Round(labelPixels(f.Label)) }
 
 // Flags is a strip of flags whose labels do not overlap.
 type Flags struct {
+	Class string
 	Flags []Flag
 	// Height is in pixels, and Foot is where the poles stand.
 	Height, Foot int
 }
 
-// Raise gives each flag, in order of X, the lowest free row. A flag that finds none loses its label.
+// Raise lays out some flags, in order of X, for wide plots and for narrow ones.
+func Raise(flags []Flag) (all []Flags) {
+	for _, s := range strips {
+		all = append(all, s.raise(slices.Clone(flags)))
+	}
+	return all
+}
+
+// raise gives each flag the lowest free row. A flag that finds none loses its label.
 //
 // It works from the right, so that a raised label passes over the shorter poles after it.
-func Raise(flags []Flag) Flags {
-	const longest = 24
+func (s strip) raise(flags []Flag) Flags {
 	type extent struct{ left, right Percent }
-	var rows [mostRows][]extent
+	rows := make([][]extent, s.rows)
 	highest := 0
 	for i := len(flags) - 1; i >= 0; i-- {
 		flag := &flags[i]
 		if flag.Label == "" {
 			continue
 		}
-		flag.Label = shorten(flag.Label, longest)
-		room := extent{flag.X, flag.X + textWidth(flag.Label)}
+		flag.Label = shorten(flag.Label, s.letters)
+		room := extent{flag.X, flag.X + s.textWidth(flag.Label)}
 		flag.Leftwards = room.right > 101
 		if flag.Leftwards {
-			room = extent{flag.X - textWidth(flag.Label), flag.X}
+			room = extent{flag.X - s.textWidth(flag.Label), flag.X}
 		}
-		row := slices.IndexFunc(rows[:], func(taken []extent) bool {
+		row := slices.IndexFunc(rows, func(taken []extent) bool {
 			return !slices.ContainsFunc(taken, func(e extent) bool {
 				return e.left < room.right && room.left < e.right
 			})
@@ -70,12 +83,12 @@ func Raise(flags []Flag) Flags {
 		flags[i].Y += highest * rowPixels
 	}
 	foot := (highest+1)*rowPixels + 5
-	return Flags{Flags: flags, Height: foot + 8, Foot: foot}
+	return Flags{Class: s.class, Flags: flags, Height: foot + 8, Foot: foot}
 }
 
 // textWidth is the room that a label and its margins take.
-func textWidth(label string) Percent {
-	return Percent(100 * (labelPixels(label) + 12) / narrowestPlot)
+func (s strip) textWidth(label string) Percent {
+	return Percent(100 * (labelPixels(label) + 12) / float64(s.pixels))
 }
 
 func labelPixels(label string) (pixels float64) {

@@ -217,7 +217,7 @@ function dragStep(form, grab) {
   const flag = grab.target instanceof Element ? grab.target.closest(".flag.planned") : null;
   const { from, to } = document.getElementById("preview")?.dataset ?? {};
   if (!flag?.parentElement) return;
-  const key = `at-${[...form.querySelectorAll(".flag")].indexOf(flag)}`;
+  const key = `at-${[...flag.parentElement.querySelectorAll(".flag")].indexOf(flag)}`;
   const input = document.getElementById(key);
   const date = Date.parse(document.getElementById(`${key}-note`)?.dataset.date ?? "");
   if (!(input instanceof HTMLInputElement)) return;

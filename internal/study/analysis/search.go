@@ -24,27 +24,27 @@ type SearchQuery struct {
 	Owner string `json:"owner"`
 }
 
-// closeness is -1 for a resolver that does not match. It is 2 if the text, which must be in lower case, is the whole
-// name of its owner, 1 if it is that of its group, and otherwise 0.
-func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) int {
-	if q == (SearchQuery{}) {
+// closeness is -1 for a resolver that does not match. It is 2 if the text is the whole name of its owner, 1 if it is
+// that of its group, and otherwise 0.
+func (s *search) closeness(shard *population.Shard, i int) int {
+	if s.SearchQuery == (SearchQuery{}) {
 		return 0
 	}
 	owner := shard.Owner(i)
-	if q.Owner != "" && !population.SameLabel(owner, q.Owner) {
+	if s.Owner != "" && !population.SameLabel(owner, s.Owner) {
 		return -1
 	}
-	owner, group := fold(owner), groups[shard.Group(i)]
+	owner, group := fold(owner), s.groups[shard.Group(i)]
 	var id [64]byte
 	switch {
-	case q.Text == "":
+	case s.Text == "":
 		return 0
-	case group == q.Text:
+	case group == s.Text:
 		return 1
-	case owner == q.Text:
+	case owner == s.Text:
 		return 2
-	case strings.Contains(group, q.Text) || strings.Contains(owner, q.Text) ||
-		hasID(fold(string(shard.AppendID(id[:0], i))), q.Text):
+	case strings.Contains(group, s.Text) || strings.Contains(owner, s.Text) ||
+		s.hasID(fold(string(shard.AppendID(id[:0], i)))):
 		return 0
 	}
 	return -1
@@ -59,19 +59,17 @@ func fold(text string) string {
 	return strings.ToLower(norm.NFC.String(text))
 }
 
-// hasID also finds a host name by its form with the final dot, and an IPv6 address by any spelling.
-func hasID(id, text string) bool {
-	if host, dotted := strings.CutSuffix(text, "."); dotted && host != "" && strings.HasSuffix(id, host) {
+// hasID also finds an id by any spelling of its name or address, and a network by an address in it.
+func (s *search) hasID(id string) bool {
+	if host, dotted := strings.CutSuffix(s.Text, "."); dotted && host != "" && strings.HasSuffix(id, host) {
 		return true
 	}
-	return strings.Contains(id, text) || strings.Contains(text, ":") && strings.Contains(shortest(id), shortest(text))
-}
-
-func shortest(text string) string {
-	if address, err := netip.ParseAddr(text); err == nil {
-		return address.String()
+	if strings.Contains(id, s.Text) || strings.Contains(id, s.plainID) {
+		return true
 	}
-	return text
+	mayBeSpeltOtherwise := strings.Contains(id, "xn--") || strings.Contains(s.Text, ":")
+	return mayBeSpeltOtherwise && strings.Contains(population.PlainID(id), s.plainID) ||
+		s.address.IsValid() && population.PrefixIn(id).Contains(s.address)
 }
 
 // A hit is a resolver that matches, with all that decides its place in the list.
@@ -111,6 +109,9 @@ type search struct {
 	phases []*records.Phase
 	groups []string
 	wanted int
+	// plainID is the Text as all spellings of an id share it, and address is valid if it is one.
+	plainID string
+	address netip.Addr
 	// last, once set, is a hit after which none can be among the wanted.
 	last atomic.Pointer[hit]
 }
@@ -123,6 +124,11 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 	}
 	s := &search{SearchQuery: query, run: run, phases: phases, wanted: skip + n}
 	s.Text = fold(s.Text)
+	s.plainID = s.Text
+	if s.Text == strings.TrimRight(s.Text, ".") || strings.Contains(s.Text, "xn--") { // "10.1." is no "10.1".
+		s.plainID = cmp.Or(population.PlainID(s.Text), s.Text)
+	}
+	s.address, _ = netip.ParseAddr(s.plainID) // Other text leaves it invalid.
 	for _, group := range run.Job.Roster().Groups() {
 		s.groups = append(s.groups, fold(group))
 	}
@@ -156,7 +162,7 @@ func (s *search) inShard(number int) (hits []hit, all Tally, _ error) {
 	last := s.last.Load()
 	canLead := func(h hit) bool { return last == nil || compareHits(h, *last) < 0 }
 	for i := range shard.Len() {
-		if closeness := s.closeness(shard, i, s.groups); closeness >= 0 {
+		if closeness := s.closeness(shard, i); closeness >= 0 {
 			atWorst := hit{closeness: closeness, index: shard.First + i, trouble: Broken, users: shard.Users(i)}
 			all.add(atWorst.users)
 			if canLead(atWorst) {
