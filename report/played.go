@@ -127,7 +127,8 @@ func (p Phase) PlayedSites() []Site {
 
 func (p Phase) cutAtPlaysEnd(l *Load) {
 	days := max(int(p.PlayedUntil.Sub(p.From)/(24*time.Hour)), 0)
-	l.Daily, l.DailyServed, l.Offered = display.First(l.Daily, days), display.First(l.DailyServed, days), 0
+	l.Daily, l.DailyServed = display.First(l.Daily, days), display.First(l.DailyServed, days)
+	l.Offered = 0
 	for _, queries := range l.Daily {
 		l.Offered += queries
 	}
@@ -139,7 +140,8 @@ func (p Phase) cutAtPlaysEnd(l *Load) {
 	if l.PeakAt.Before(p.PlayedUntil) {
 		return
 	}
-	l.Peak, l.PeakAt, l.Busiest = 0, time.Time{}, nil
+	l.Peak, l.PeakAt = 0, time.Time{}
+	l.Busiest = nil
 	for _, b := range l.Bursts {
 		if b.Peak > l.Peak && b.PeakAt.Before(p.PlayedUntil) {
 			l.Peak, l.PeakAt = b.Peak, b.PeakAt

@@ -63,9 +63,9 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	for _, i := range varied {
 		header = append(header, strings.TrimPrefix(outcomes[0].Settings[i].Name, "groups."))
 	}
-	users, title := func(o *sweep.Outcome) sweep.Spread { return o.UsersFailing }, ">users affected"
-	if allowed := outcomes[0].UsersAllowed; allowed != nil {
-		users, title = func(o *sweep.Outcome) sweep.Spread { return o.UsersAtLimit }, ">users at limit"
+	title := ">users affected"
+	if outcomes[0].UsersAllowed != nil {
+		title = ">users at limit"
 		s.textf("Users at limit are those failing or unknown when the run is nearest to a limit, or farthest over.")
 	}
 	header = append(header, ">failing at end", title)
@@ -90,9 +90,9 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 		if stolen {
 			row = append(row, o.UsersExposed.Median)
 		}
-		row = append(row, o.FailingAtEnd.Median, users(o).Median)
+		row = append(row, o.FailingAtEnd.Median, o.Users().Median)
 		if len(runner.Seeds) > 1 {
-			row = append(row, spreadCell(users(o)))
+			row = append(row, spreadCell(o.Users()))
 		}
 		if o.UsersAllowed != nil {
 			row = append(row, *o.UsersAllowed, outcomeCell(o, runner.Phase))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -47,6 +48,7 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 	testsize.Long(t)
 	data, files := t.TempDir(), t.TempDir()
 	var whole report.Report
+	var chart []byte
 	s, pages := seeded{t: t}, map[string]string{}
 	must.Have(0, embedded.With(t.Context(), must.Have(folder.OpenOrCreate(data, 1, 1)),
 		func(ctx context.Context, svc service.Service) error {
@@ -68,6 +70,7 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 			} {
 				pages[page] = words(s.page(page + "run=cut"))
 			}
+			chart = s.page("run?run=cut")
 			return nil
 		}))
 	until := whole.PlayedUntil
@@ -108,6 +111,13 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 	s.demand("signals to save", pages[observe+signals+" --save"], "was played only until", "!is saved")
 	s.demand("a late capture", pages["observe cut "+capture], "whole root 0s 0 0 0 0", "Left out up to")
 	s.demand("the groups", pages["run?phase=review&"], "fleet 0 0 not known")
+	s.demand("the load", pages["run?phase=review&"], "!6,008", "!Bursts")
+	s.demand("the command's load", pages["report cut --phase review"], "!6,008", "!burst on", "not known not known")
+	s.demand("the overload", pages["run?"], "the worst for at least", "!for up to")
+	s.demand("the owners", pages["owners?"], "later ones only if no drop or retry could change them")
+	if late := regexp.MustCompile(`2027-0(4-[23]|5-).{0,60}a second offered`); late.Match(chart) {
+		t.Errorf("the chart of load has a day that was not played: %s", late.Find(chart))
+	}
 	s.demand("the command's groups", pages["report cut --phase review"], "fleet 0 0 not known")
 	_, changes := command("diff", "cut", "ample", "--at-end", "--format", "csv")
 	s.demand("the changes", changes, "not fully known for publish, review, switch", "!repaired,", "!broken,", "!opaque")

@@ -72,6 +72,16 @@ func TestTheExposedAreShownAsExposed(t *testing.T) {
 	address := serve(t, cluster)
 	demand(t, "the run", get(t, address+"run?run=first"), `"bad"><dt>Users exposed`, "exposed, not failing")
 	demand(t, "the story", get(t, address+"resolver?run=first&id=fleet-1"), "Take that key out")
+	demand(t, "the one page", get(t, address+"brief?run=first"), "forge answers for 100% of all users")
+}
+
+func TestAMistypedPhaseIsOfferedThoseToCome(t *testing.T) {
+	cluster := servicetest.New()
+	recordReal(t, cluster, servicetest.Population)
+	address := serve(t, cluster)
+	for _, page := range []string{"run", "owners"} {
+		demand(t, page, wordsOf(ask(t, "GET", address+page+"?run=real&phase=swich", "").body), "switch")
+	}
 }
 
 func comparisonWaitsForBothRuns(t *testing.T, b tab, cluster *servicetest.Cluster) {

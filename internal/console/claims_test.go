@@ -47,7 +47,7 @@ func forecastIsMarked(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		demand(t, where, b.texts(".banner")[0], "Forecast: No-go at switch")
 		demand(t, where, b.within(".tiles"), "highest in switch (forecast)")
 		demand(t, where, b.within("#causes thead"), "switchforecast")
-		demand(t, where, b.within("#timeline .box.forecast"), "forecast")
+		demand(t, where, b.within("#timeline:has(.box.forecast) span:has(.key.forecast)"), "forecast")
 	}
 	story := func(where string) {
 		demand(t, where, b.within(".story .lead"), "It is forecast to fail of stale-anchor")

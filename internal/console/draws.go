@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -27,6 +28,9 @@ func (s *sweepView) Draws() *draws {
 		return nil
 	}
 	d, chances := &draws{Premise: sweep.Premise(s.Variants[0].Ranges)}, new(sweep.Chances)
+	if first := s.Variants[0].Runs[0]; first.Behind() > 0 {
+		d.Premise += ", and judged from " + first.Phases[first.Behind()].Step + " on"
+	}
 	isOpen := func(run journal.Run) bool { return !run.Complete() || run.Alarm != "" || run.Model != jobs.Model }
 	isNoGo := func(run journal.Run) bool { return run.Ruling().Decision != report.Go }
 	for _, v := range s.Variants {
@@ -39,7 +43,7 @@ func (s *sweepView) Draws() *draws {
 	return d
 }
 
-// RangeCharts has one for each range, with a lane for each decision and a dot for each draw. Within its lane
+// RangeCharts has one for each range, with a lane for each decision and a dot for each variant. Within its lane
 // a dot stands at its place in the next range, so that it hides no other.
 func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
 	const margin, spread = 4, 0.6
@@ -61,8 +65,9 @@ func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
 				})
 			}
 			if c := charts[i]; lane >= 0 {
+				about := tip(v.Settings, standing.Text+standing.Where, display.Plural(v.Drawn, "draw"))
 				c.Dots = append(c.Dots, chart.Dot{
-					Class: standing.Class, Tip: tip(v.Settings, standing.Text+standing.Where),
+					Class: standing.Class, Tip: about,
 					X: chart.Percent(margin + (100-2*margin)*place.At), Y: c.Scale.Y(float64(lane) - lift),
 				})
 			}
@@ -71,17 +76,20 @@ func (s *sweepView) RangeCharts() (charts []*chart.Chart) {
 	return charts
 }
 
-// drawsOf returns the finished sweeps that drew from a run's very inputs, the least hopeful first. Of those with
-// the same ranges it keeps the largest.
+// drawsOf returns the finished sweeps that drew from a run as it stands, or from the same files, the least hopeful
+// first. Of those with the same ranges it keeps the largest.
 func drawsOf(ctx context.Context, svc service.Service, run journal.Run) (all []*draws, _ error) {
 	runs, err := svc.Runs(ctx)
 	for _, listed := range sweepsAmong(runs) {
 		if !strings.HasPrefix(listed.Name, sweep.DrawsPrefix(run.Plan, run.Population)) {
 			continue
 		}
-		s := &sweepView{Name: listed.Name}
-		s.group(runsOf(runs, s.Name))
-		if d := s.Draws(); d != nil && d.Chances != nil {
+		s, drawn := &sweepView{Name: listed.Name}, runsOf(runs, listed.Name)
+		s.group(drawn)
+		isAnothers := func(other journal.Run) bool {
+			return other.Past() != run.Past() || cmp.Or(other.Variants[s.Name].Of, run.Name) != run.Name
+		}
+		if d := s.Draws(); d != nil && d.Chances != nil && !slices.ContainsFunc(drawn, isAnothers) {
 			all = append(all, d)
 		}
 	}

@@ -25,6 +25,10 @@ const layoutFaults = `{
 			if (a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom) faults.push(label.textContent + " covers " + other.textContent);
 		}));
 	}
+	for (const figure of document.querySelectorAll("figure:has(.flag)")) {
+		const names = [...figure.querySelectorAll(".flag text")].filter(e => e.textContent);
+		if (names.length && !names.some(e => e.getBoundingClientRect().width)) faults.push("a chart does not name its steps");
+	}
 	const texts = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT), range = new Range();
 	while (texts.nextNode()) {
 		for (const number of texts.currentNode.data.matchAll(/\d+(,\d{3})+/g)) {

@@ -35,8 +35,8 @@ type pages struct {
 	plans    *memo.Memo[string, *plan.Plan]
 	rankings *memo.Memo[rankingKey, *analysis.Owners]
 	diffs    *memo.Memo[diffKey, *analysis.Diff]
-	// comparisons and harms are keyed by the head of a run's journal.
-	harms       *memo.Memo[string, harm]
+	// comparisons and figures are keyed by the head of a run's journal.
+	figures     *memo.Memo[string, sweep.Rehearsal]
 	comparisons *memo.Memo[string, *replay]
 	searches    *searches
 }
@@ -46,7 +46,7 @@ func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 		cfg, keepReads(svc), memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
 		memo.NewShared[rankingKey](4, memo.AsJSON[*analysis.Owners]),
 		memo.NewShared[diffKey](4, memo.AsJSON[*analysis.Diff]),
-		memo.New[string, harm](2 * sweep.MaxRehearsals),
+		memo.New[string, sweep.Rehearsal](2 * sweep.MaxRehearsals),
 		memo.New[string, *replay](4),
 		&searches{lifetime: ctx, svc: svc, byKey: map[string]*search{}},
 	}

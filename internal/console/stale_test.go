@@ -91,6 +91,7 @@ func TestAViewerIsOfferedNoWrite(t *testing.T) {
 	address := serveWith(t, cluster, Config{Patience: time.Minute, ReadOnly: true})
 	for _, page := range []string{"what-if", "new-sweep", "remedy", "size", "sensitivity"} {
 		forbid(t, page, get(t, address+page+"?run=first"), `class="primary`, `href="delete`)
+		demand(t, page, get(t, address+page+"?run=first"), "has no button to start")
 		demand(t, page, submit(t, address+page, "run=first", "").body, "can only read")
 	}
 }

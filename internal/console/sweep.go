@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -43,7 +44,10 @@ type variant struct {
 	journal.Variant
 	// Date is that of the sweep's Step.
 	Date time.Time
-	Harm harm
+	// Outcome has the figures that the command shows. It is nil until every seed has them.
+	Outcome *sweep.Outcome
+	// Partial is set if overload could add to those, as it was not played to the end.
+	Partial bool
 
 	plan *plan.Plan
 	// attended is set while this console is at work on the sweep. Otherwise perhaps nobody is.
@@ -52,29 +56,18 @@ type variant struct {
 	aside string
 }
 
-// A harm is the users failing in the worst minute. It is Partial if a report is missing, or the play ended early.
-type harm struct {
-	Users   int64
-	Partial bool
-}
-
-func (h harm) with(other harm) harm {
-	return harm{max(h.Users, other.Users), h.Partial || other.Partial}
-}
-
-func (p *pages) harmOf(ctx context.Context, run journal.Run) (harm, error) {
-	if run.Pending() {
-		return harm{Partial: true}, nil
+// figuresOf leaves out the phases that a trial has behind it. It has none unless all the others are complete.
+func (p *pages) figuresOf(ctx context.Context, run journal.Run) (sweep.Rehearsal, error) {
+	if !run.Complete() {
+		return sweep.Rehearsal{}, nil
 	}
-	return p.harms.Get(run.Head, func() (h harm, _ error) {
+	return p.figures.Get(run.Head, func() (sweep.Rehearsal, error) {
 		whole, err := p.svc.Report(ctx, run.Name)
-		for _, phase := range whole.Phases[min(run.Behind(), len(whole.Phases)):] {
-			h = h.with(harm{Partial: !phase.Complete || !phase.PlayedUntil.IsZero()})
-			for _, point := range phase.Curve {
-				h = h.with(harm{Users: point.Users})
-			}
+		whole.Phases = whole.Phases[min(run.Behind(), len(whole.Phases)):]
+		if err != nil || slices.ContainsFunc(whole.Phases, func(p report.Phase) bool { return !p.Complete }) {
+			return sweep.Rehearsal{}, err
 		}
-		return h, err
+		return sweep.MainFigures(whole), nil
 	})
 }
 
@@ -159,17 +152,25 @@ func (s *sweepView) compareWith(now journal.Run) {
 	}
 }
 
-// describe reads a variant's plan and harm.
+// describe reads a variant's plan and figures.
 func (p *pages) describe(ctx context.Context, v *variant) (err error) {
 	v.Seeds = max(v.Seeds, len(v.Runs))
+	outcome := new(sweep.Outcome)
+	v.Partial = v.Screen
 	for _, run := range v.Runs {
-		own, err := p.harmOf(ctx, run)
+		own, err := p.figuresOf(ctx, run)
 		if err != nil {
 			return err
 		}
-		v.Harm = v.Harm.with(own)
+		if len(own.Phases) > 0 {
+			outcome.Runs = append(outcome.Runs, own)
+			v.Partial = v.Partial || !own.Phases[len(own.Phases)-1].PlayedUntil.IsZero()
+		}
 	}
-	v.Harm = v.Harm.with(harm{Partial: len(v.Runs) < v.Seeds || v.Screen})
+	if len(outcome.Runs) == v.Seeds {
+		outcome.Summarise("")
+		v.Outcome = outcome
+	}
 	v.plan, err = p.planOf(ctx, v.Runs[0])
 	return err
 }
@@ -192,6 +193,17 @@ func (s *sweepView) sortByDate() {
 	slices.SortFunc(s.Variants, func(a, b *variant) int {
 		return cmp.Or(a.Date.Compare(b.Date), len(a.Settings)-len(b.Settings), cmp.Compare(a.Settings, b.Settings))
 	})
+}
+
+// Limited reports whether any variant has limits, and so a decision.
+func (s *sweepView) Limited() bool {
+	return slices.ContainsFunc(s.Variants, func(v *variant) bool { return v.plan.Limits != nil })
+}
+
+// Stolen reports whether any variant has users who may trust a stolen key.
+func (s *sweepView) Stolen() bool {
+	exposed := func(v *variant) bool { return v.Outcome != nil && v.Outcome.UsersExposed != nil }
+	return slices.ContainsFunc(s.Variants, exposed)
 }
 
 // Unfinished reports whether some run is missing or not through, and this console is not at work on that.

@@ -20,6 +20,8 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
+const offeredDates = "+0d..+90d/30d"
+
 // A sweepForm asks for a sweep of a run's plan.
 type sweepForm struct {
 	Run                journal.Run
@@ -41,7 +43,7 @@ func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
 	f := &sweepForm{
 		Run: run, Steps: p.StepIDs()[run.Past():], Step: cmp.Or(form.Get("step"), run.Ruling().Step),
 		MoveLater: form.Has("along") || !form.Has("seeds"),
-		Dates:     field("dates", "Its dates", "+0d..+90d/30d"), Vary: field("vary", "Also vary", ""),
+		Dates:     field("dates", "Its dates", offeredDates), Vary: field("vary", "Also vary", ""),
 		Seeds: field("seeds", "Seeds", display.Seeds(run.AllSeeds())), Draws: field("draws", "Draws", ""),
 	}
 	f.Dates.Blank, f.Vary.Blank = "as planned", "zone.dnskey_ttl=24h,48h"
@@ -67,7 +69,9 @@ func (f *sweepForm) variants(base *sweep.Base) (variants []*sweep.Variant, seeds
 		}
 	}
 	variants, err := base.Variants(grid, len(seeds))
-	if f.Dates.Was != "" && len(f.Steps) > 0 {
+	// A grid shows each date apart. Among draws, dates that nobody asked for would pass for the setting's effect.
+	unasked := f.Dates.Was == offeredDates && f.Vary.Was != "" && f.Draws.Was != ""
+	if f.Dates.Was != "" && len(f.Steps) > 0 && !unasked {
 		add(&grid.Dates, f.Dates, f.Step+"="+f.Dates.Was)
 	}
 	if f.Vary.Was != "" {

@@ -189,7 +189,8 @@ func sweepIsStartedAndDeleted(t *testing.T, b tab, svc service.Service) {
 	b.click("#start")
 	b.await("main:not(:has(#searching)) #variants", "a go on 2 of 2")
 	demand(t, "the variants", b.textOf("#variants"),
-		"switch=2027-05-31 no-go at switch 30 a go on 0 of 2 switch=2027-06-20 with the later dates moved along go 0")
+		"switch=2027-05-31 no-go at switch 30 5 a go on 0 of 2",
+		"switch=2027-06-20 with the later dates moved along go 0 5")
 	demand(t, "the chart", b.hover(".dot.good", 0.5), "2027-06-20")
 	b.fits("the sweep")
 	b.click(".brand")

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -318,6 +319,49 @@ func TestAnOwnerHearsOfBothTheExceptedAndTheCountedCause(t *testing.T) {
 		want := []string{"maker 5 clock-error 5", "maker 5 stale-anchor 5", "shop 1 clock-error 1"}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
+		}
+	}
+}
+
+func TestWhereAStolenKeyDecidesThoseWhoTrustItComeFirst(t *testing.T) {
+	const people = `groups:
+  - {name: late, count: 1, owner: isp, users: 90000, updates: manual, installs: [{at: 62d, anchors: [K2]}]}
+  - {name: both, count: 1, owner: bank, users: 50, updates: manual, anchors: [K1, K2]}
+  - {name: stuck, count: 1, owner: shop, users: 9, updates: manual}`
+	theft := strings.Replace(servicetest.Plan, "  - {id: switch", "  - {id: theft, at: 59d, compromise: [K1]}\n  - {id: switch", 1)
+	for limits, want := range map[string]string{
+		"{users_failing: 1%, after: 72h, peak: 100%, users_exposed: 0%}": "bank shop isp",
+		"{users_failing: 1%, after: 1h, users_exposed: 0%}":              "isp bank shop",
+	} {
+		_, run := open(t, false, theft+"limits: "+limits, people)
+		for cause, want := range map[string]string{"": want, "stolen-key": "bank shop"} {
+			var names []string
+			for _, o := range must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{Cause: cause})).Owners {
+				if o.UserDays > 0 {
+					names = append(names, o.Name)
+				}
+			}
+			if got := strings.Join(names, " "); got != want {
+				t.Errorf("with %s, the harm of %q is done by %s, want %s", limits, cause, got, want)
+			}
+		}
+	}
+}
+
+func TestASearchFindsAnIDByAnySpelling(t *testing.T) {
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	const rows = "id\n198.51.100.0/24\n198.51.101.7\nns.bücher.example\nns.xn--mnchen-3ya.example\n2001:db8::/64\n"
+	started := svc.Start(t, service.RehearseRequest{Run: "r"}, servicetest.Plan,
+		population.Source{Name: "rows.csv", Data: []byte(rows)})
+	run := must.Have(records.Open(t.Context(), svc, started))
+	for text, want := range map[string]string{
+		"198.51.100.7": "198.51.100.0/24", "2001:DB8:0::9": "2001:db8::/64", "198.51.101.": "198.51.101.7",
+		"ns.xn--bcher-kva.example": "ns.bücher.example", "xn--bcher-kva": "ns.bücher.example",
+		"NS.München.example.": "ns.xn--mnchen-3ya.example", "münchen": "ns.xn--mnchen-3ya.example",
+	} {
+		got := must.Have(analysis.Search(t.Context(), run, analysis.SearchQuery{Text: text}, 0, 9)).Findings
+		if len(got) != 1 || got[0].ID != want {
+			t.Errorf("%s finds %v, want %s", text, got, want)
 		}
 	}
 }

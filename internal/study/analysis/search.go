@@ -61,14 +61,13 @@ func fold(text string) string {
 
 // hasID also finds an id by any spelling of its name or address, and a network by an address in it.
 func (s *search) hasID(id string) bool {
-	if host, dotted := strings.CutSuffix(s.Text, "."); dotted && host != "" && strings.HasSuffix(id, host) {
-		return true
-	}
-	if strings.Contains(id, s.Text) || strings.Contains(id, s.plainID) {
-		return true
+	host, dotted := strings.CutSuffix(s.Text, ".")
+	matches := func(id string) bool {
+		return strings.Contains(id, s.Text) || strings.Contains(id, s.plainID) ||
+			dotted && host != "" && strings.HasSuffix(id, host)
 	}
 	mayBeSpeltOtherwise := strings.Contains(id, "xn--") || strings.Contains(s.Text, ":")
-	return mayBeSpeltOtherwise && strings.Contains(population.PlainID(id), s.plainID) ||
+	return matches(id) || mayBeSpeltOtherwise && matches(population.PlainID(id)) ||
 		s.address.IsValid() && population.PrefixIn(id).Contains(s.address)
 }
 
@@ -125,8 +124,10 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 	s := &search{SearchQuery: query, run: run, phases: phases, wanted: skip + n}
 	s.Text = fold(s.Text)
 	s.plainID = s.Text
-	if s.Text == strings.TrimRight(s.Text, ".") || strings.Contains(s.Text, "xn--") { // "10.1." is no "10.1".
-		s.plainID = cmp.Or(population.PlainID(s.Text), s.Text)
+	if strings.Contains(s.Text, "xn--") {
+		s.plainID = population.PlainID(s.Text + ".") // With a dot, even one label counts as a host name.
+	} else if strings.Contains(s.Text, ":") {
+		s.plainID = population.PlainID(s.Text)
 	}
 	s.address, _ = netip.ParseAddr(s.plainID) // Other text leaves it invalid.
 	for _, group := range run.Job.Roster().Groups() {

@@ -35,7 +35,7 @@ func (b *Base) Draw(grid Grid, count int, seeds []uint64) ([]*Variant, error) {
 		return nil, fault.BadInputf("a sweep has at most %d rehearsals", MaxRehearsals).
 			WithFix("use fewer draws or seeds")
 	case !slices.ContainsFunc(axes, func(a Axis) bool { return a.choices() > 1 }):
-		return nil, fault.BadInputf("there is no range to draw from").WithFix("add --vary PATH=LOW..HIGH")
+		return nil, fault.BadInputf("there is no range to draw from").WithFix("vary something as PATH=LOW..HIGH")
 	}
 	combinations, places := make([][]Setting, count), make([][]string, count)
 	var ranges []string

@@ -71,8 +71,8 @@ func (p Phase) usersExposed() int64 {
 	return p.Exposed.Users + p.Exposed.UsersUnknown
 }
 
-// mainFigures drops the curves and loads, of which a thousand reports hold too many.
-func mainFigures(r report.Report) Rehearsal {
+// MainFigures drops the curves and loads, of which a thousand reports hold too many.
+func MainFigures(r report.Report) Rehearsal {
 	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis, strained: Strained(r)}
 	if atFault := AtFault(r); len(atFault) > 0 {
 		rehearsal.blocked = atFault[0]
@@ -84,7 +84,8 @@ func mainFigures(r report.Report) Rehearsal {
 	return rehearsal
 }
 
-func (o *Outcome) summarise(step string) {
+// Summarise works out the rest from the Runs, with the figures of a step's phase or else of the worst.
+func (o *Outcome) Summarise(step string) {
 	o.Decision = report.Go
 	for _, run := range o.Runs {
 		o.Basis = o.With(run.basis)
@@ -129,6 +130,14 @@ func (o *Outcome) againstLimits(step string) {
 		tightest, values = append(tightest, limit), append(values, users(limit))
 	}
 	o.UsersAtLimit, o.UsersAllowed = spreadOf(values), new(slices.MinFunc(tightest, byRoom).Allowed())
+}
+
+// Users returns the figure by which variants are compared: UsersAtLimit, or UsersFailing for a plan without limits.
+func (o *Outcome) Users() Spread {
+	if o.UsersAllowed != nil {
+		return o.UsersAtLimit
+	}
+	return o.UsersFailing
 }
 
 // WorstRun names the first of its runs that has its decision.

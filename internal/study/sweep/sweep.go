@@ -140,7 +140,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 		return nil, err
 	}
 	for _, outcome := range outcomes {
-		outcome.summarise(r.Phase)
+		outcome.Summarise(r.Phase)
 	}
 	return outcomes, nil
 }
@@ -195,5 +195,5 @@ func (r *Runner) rehearse(
 	result, err := service.Resending(ctx, r.Service, v.Population, func() (report.Report, error) {
 		return complete(ctx, r.Service, request, wait)
 	})
-	return mainFigures(result), err
+	return MainFigures(result), err
 }
