@@ -9,26 +9,26 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// A state whose oldest keys date from after they had taken over did not get them by a hold-down. The host was new then,
-// or had failed and was repaired by hand, and without an older key the file does not tell which.
+// A state whose oldest keys date from after a switch did not get the new signer by a hold-down. The host was new then,
+// or had failed and was repaired by hand, and the file does not tell which.
 
-// lookAtNewState returns a look at such a state. It has no older key even in its image, so it leaves the time before it
-// open, unless an earlier copy speaks for that. If the state came with the host, the look is at its birth.
+// lookAtNewState returns a look at such a state as it was made: it has learned nothing, and its image has those keys.
+// That confirms no earlier time. If the state came with the host, the look is at its birth.
 func (s *stateReading) lookAtNewState(row *hostRow, copied time.Time) []string {
 	if s.Plan == nil || len(s.trusted) == 0 || strings.EqualFold(row.given["state"], "lost") {
 		return nil
 	}
-	first := slices.Sorted(maps.Keys(s.trusted))
-	made := s.trusted[slices.MinFunc(first, func(a, b string) int {
-		return s.trusted[a].Since.Compare(s.trusted[b].Since)
-	})].Since
-	first = slices.DeleteFunc(first, func(name string) bool { return s.trusted[name].Since.Sub(made) >= time.Hour })
-	if made.Unix() <= 0 { // The file does not date its keys, so they may have come just before the copy.
+	oldest := s.oldestOf(slices.Sorted(maps.Keys(s.trusted)))
+	first, made := s.cameWith(oldest), s.trusted[oldest].Since
+	if made.Unix() <= 0 && signsWithout(s.states[0], first) { // Undated keys may have come just before the copy.
 		made = copied.Add(-time.Second)
 	}
-	if made.Unix() <= 0 || s.vouchersOf(row, first[0]) != nil ||
-		!within(s.stateAt(made).Signers, first) || !signsWithout(s.states[0], first) {
+	if made.Unix() <= 0 || s.vouchersOf(row, oldest) != nil ||
+		!within(s.stateAt(made).Signers, first) || !s.signedWithoutBy(made, s.states[0].Signers) {
 		return nil
+	}
+	if listed := without(first, without(first, s.listed)); within(s.stateAt(made).Signers, listed) {
+		first = listed // BIND takes the others from the first set.
 	}
 	born, err := input.ParseTime(row.given["born"])
 	at, cameWithHost := made, err == nil && made.Sub(s.timeOf(born)) < 24*time.Hour && s.timeOf(born).Before(copied)
@@ -44,6 +44,5 @@ func (s *stateReading) lookAtNewState(row *hostRow, copied time.Time) []string {
 			at = latest(at, when)
 		}
 	}
-	return []string{"{at: " + input.FormatDate(at) + ", anchors: " + jsonText(first) + ", learned: " +
-		learnedRecords(first, nil) + "}"}
+	return []string{"{at: " + input.FormatDate(at) + ", anchors: " + jsonText(first) + ", learned: []}"}
 }

@@ -47,7 +47,12 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	if s.failsForNoReason() {
 		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")
 	}
-	im.date(row, latest(saved, im.Observed, lastChange(&s.State)))
+	written := latest(saved, lastChange(&s.State))
+	im.date(row, latest(written, im.Observed))
+	if !im.Observed.IsZero() && written.Sub(im.lastMomentOf(im.Observed)) > 24*time.Hour { // Less may be a time zone.
+		*doubts = append(*doubts, "its state is dated after its copy (correct --observed, or set its clock_offset)")
+		im.date(row, im.Observed)
+	}
 
 	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
 	if isListed {
@@ -93,13 +98,15 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
 	}
 	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(saved, im.Observed)), looks...))
-	if written := latest(saved, lastChange(&s.State)); reason != "" && !written.IsZero() && row.isReadOnly() {
-		orElse("observed_at: "+input.FormatDate(written), reason) // It may have learned more than it could write.
+	// It may have learned more than it could write, and a stale state does not show that a new key is still in use.
+	isStale := reason != "" && !written.IsZero() && written.Before(im.Observed)
+	if isStale && (row.isReadOnly() || s.Plan == nil || !within(trusted, s.states[0].Signers)) {
+		orElse("observed_at: "+input.FormatDate(written), reason)
 	}
 	switch {
-	case untaken != "":
+	case len(untaken) > 0:
 		orElse("learned: "+asWritten,
-			"the hold-down of "+untaken+" ended when no other key signed, so it may trust that only after a start")
+			"the hold-down of "+untaken[0]+" ended when no other key signed, so it may trust that only after a start")
 	case !isSure:
 		orElse("seen_before: []", "it got a key only after that signed alone, unless its state was made anew then")
 	}
@@ -265,11 +272,7 @@ func (s *stateReading) vouchersOf(row *hostRow, name string) (older []string) {
 		return nil
 	}
 	for other, key := range s.trusted {
-		switch {
-		case other == name:
-		case key.Since.Sub(since).Abs() < time.Hour:
-			return nil
-		case key.Since.Before(since):
+		if since.Sub(key.Since) >= time.Hour {
 			older = append(older, other)
 		}
 	}
@@ -296,20 +299,32 @@ func signsWithout(state plan.State, keys []string) bool {
 	return len(without(keys, state.Signers)) == len(keys)
 }
 
-// holdBackUnconfirmed takes a key for pending if BIND may have verified no set since its hold-down, and returns it.
-func (s *stateReading) holdBackUnconfirmed(row *hostRow) string {
-	for _, name := range slices.Sorted(maps.Keys(s.trusted)) {
+// cameWith returns the keys that it has trusted since the same hour as one, with that one.
+func (s *stateReading) cameWith(name string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.trusted)), func(other string) bool {
+		return s.trusted[other].Since.Sub(s.trusted[name].Since).Abs() >= time.Hour
+	})
+}
+
+func (s *stateReading) oldestOf(trusted []string) string {
+	return slices.MinFunc(trusted, func(a, b string) int { return s.trusted[a].Since.Compare(s.trusted[b].Since) })
+}
+
+// holdBackUnconfirmed takes keys for pending if BIND may have verified no set since their hold-down, and returns them.
+func (s *stateReading) holdBackUnconfirmed(row *hostRow) []string {
+	untaken := slices.DeleteFunc(slices.Sorted(maps.Keys(s.trusted)), func(name string) bool {
 		key := s.trusted[name]
 		retried := key.Since.Add(s.ttlBefore(key.Since) / 10) // RFC 5011 section 2.3
 		older := s.vouchersOf(row, name)
-		if key.Unconfirmed && older != nil && signsWithout(s.stateAt(retried), older) {
-			key.Since = key.Since.Add(-holdDown)
-			s.pending[name] = key
-			delete(s.trusted, name)
-			return name
-		}
+		return !key.Unconfirmed || older == nil || !signsWithout(s.stateAt(retried), older)
+	})
+	for _, name := range untaken {
+		key := s.trusted[name]
+		key.Since = key.Since.Add(-holdDown)
+		s.pending[name] = key
+		delete(s.trusted, name)
 	}
-	return ""
+	return untaken
 }
 
 // looksBeforeLateKeys returns what the resolver held just before it trusted each key that it needed sooner.
@@ -318,18 +333,23 @@ func (s *stateReading) holdBackUnconfirmed(row *hostRow) string {
 func (s *stateReading) looksBeforeLateKeys(row *hostRow) (looks []string, isSure bool) {
 	isSure = true
 	for _, name := range slices.Sorted(maps.Keys(s.trusted)) {
-		older, since := s.vouchersOf(row, name), s.trusted[name].Since
-		if older == nil {
+		batch := slices.DeleteFunc(s.cameWith(name), func(other string) bool { return s.vouchersOf(row, other) == nil })
+		if len(batch) == 0 || name != s.oldestOf(batch) {
 			continue
+		}
+		older, since := s.vouchersOf(row, name), s.trusted[name].Since
+		pending := map[string]time.Time{}
+		for _, other := range batch {
+			pending[other] = s.trusted[other].Since.Add(-holdDown)
 		}
 		// A clock that is further behind rejects new signatures anyway. Unbound allows a day more.
 		slowest := time.Duration(s.Plan.Zone.InceptionOffset+input.Day) * time.Second
-		before := lookAt(since.Add(-time.Second), older, map[string]time.Time{name: since.Add(-holdDown)})
+		before := lookAt(since.Add(-time.Second), older, pending)
 		switch {
 		case s.signedWithoutBy(since, older):
 			looks, isSure = append(looks, before), isSure && s.trusts(older[0])
 		case s.signedWithoutBy(since.Add(slowest), older):
-			looks = append(looks, before, lookAt(since, sortedSet(append(older, name)), nil))
+			looks = append(looks, before, lookAt(since, sortedSet(older, batch), nil))
 		}
 	}
 	return looks, isSure

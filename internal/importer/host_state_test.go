@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,8 +148,8 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 	late := unboundCopy(80, 80, 2, 0, 75)
 	for _, c := range []struct{ files, set, look string }{
 		{late, "born=74d", ""},
-		{strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), "", ""},
-		{strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), "", newKeyAloneOn(onDay(75))},
+		{strings.Replace(late, "1600000000", fmt.Sprint(onDay(75).Unix()), 1), "", madeOn(onDay(75), `"new","old"`)},
+		{strings.Replace(late, ". IN DNSKEY $OLD", ";", 1), "", madeOn(onDay(75), `"new"`)},
 	} {
 		if row := stateRow(t, c.files, 80, c.set); row["seen_before"] != c.look || row["updates"] != "automatic" {
 			t.Errorf("got %v", row)
@@ -156,15 +157,15 @@ func TestAKeyThatMayHaveComeWithTheStateIsNotLate(t *testing.T) {
 	}
 }
 
-func newKeyAloneOn(date time.Time) string {
-	return "[{at: " + input.FormatDate(date) + `, anchors: ["new"], learned: [{"key":"new"}]}]`
+func madeOn(date time.Time, keys string) string {
+	return "[{at: " + input.FormatDate(date) + ", anchors: [" + keys + "], learned: []}]"
 }
 
 func TestARevocationDoesNotMakeTheKeyOfANewStateLate(t *testing.T) {
 	p := rolloverPlan(t)
 	p.Steps = append(p.Steps, plan.Step{ID: "revoke", At: 80 * input.Day, Revoke: []string{"old"}})
 	bind := regexp.MustCompile(` KEYDATA .*\$OLD\n`).ReplaceAllString(bindCopy(91, 70), "")
-	gone := newKeyAloneOn(p.Time(80 * input.Day))
+	gone := madeOn(p.Time(80*input.Day), `"new"`)
 	for name, c := range map[string]struct {
 		files  string
 		isLate bool
@@ -320,7 +321,7 @@ func TestAStateFromAfterTheSwitchClearsNoEarlierTime(t *testing.T) {
 		if got := verdicts(copyOn(unboundCopy(50, 50, 2, 0, 40), 50, nil), copyOn(lone, 120, nil)); got != "vv" {
 			t.Errorf("since day %.1f, and seen with the key before the switch: got %s", since, got)
 		}
-		if got := verdicts("id,anchors\na,old", copyOn(lone, 120, nil)); got != strings.Repeat(want[since < 60], 2) {
+		if got := verdicts("id,anchors\na,old", copyOn(lone, 120, nil)); got != want[since < 60]+want[since < 80] {
 			t.Errorf("since day %.1f, after a row with the old key: got %s", since, got)
 		}
 		born := copyOn(lone, 120, map[string]string{"born": input.FormatDate(onDay(since))})
@@ -337,13 +338,130 @@ func TestAStateFromAfterTheSwitchClearsNoEarlierTime(t *testing.T) {
 	}
 }
 
-// Its owner deleted the state on day 75, after it had failed since the switch.
+// lastVerdict returns that of the only resolver in the last phase, after some files have been registered or sent.
+func lastVerdict(t *testing.T, p *plan.Plan, first, update string) string {
+	t.Helper()
+	phase := lastPhase(t, p, updated(t, p, first, update))
+	return []string{"unknown", "validates", "fails"}[phase.Validates+2*phase.Fails]
+}
+
+// Its owner deleted the state on some day. If that is after the switch on day 60, it may have failed until then.
 func TestAStateMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
-	var wrong error
-	validates := errors.New("it validates")
-	files := strings.Replace(unboundCopy(80, 80, 2, 0, 75), "1600000000", fmt.Sprint(onDay(75).Unix()), 1)
-	if p := rolloverPlan(t); lastPhase(t, p, updated(t, p, "id\na", csvOf(stateRow(t, files, 80, "")))).Validates > 0 {
-		wrong = validates
+	p, random := rolloverPlan(t), rand.New(rand.NewPCG(2, 82))
+	for range 6 {
+		day := []float64{51 + 8*random.Float64(), 61 + 18*random.Float64()}[random.IntN(2)]
+		unbound := strings.Replace(unboundCopy(80, 80, 2, 0, day), "1600000000", fmt.Sprint(onDay(day).Unix()), 1)
+		bind := strings.Replace(bindCopy(80.5, day), "20200101000000", onDay(day).Format("20060102150405"), 1)
+		for files, before := range map[string]struct{ pending, trusted string }{
+			unbound: {unboundCopy(5, 5, 1, 9, -20), unboundCopy(50, 50, 2, 0, 10)},
+			bind:    {bindCopy(5.5, 10), bindCopy(50.5, 10)},
+		} {
+			for earlier, hadKey := range map[string]bool{
+				"id\na": false, "id,anchors\na,old": false,
+				csvOf(stateRow(t, before.pending, 5, "")): false, csvOf(stateRow(t, before.trusted, 50, "")): true,
+			} {
+				want := map[bool]string{true: "validates", false: "unknown"}[hadKey || day < 60]
+				if got := lastVerdict(t, p, earlier, csvOf(stateRow(t, files, 80, ""))); got != want {
+					t.Errorf("made on day %.1f, it is %s after\n%s\n%s", day, got, earlier, files)
+				}
+			}
+		}
 	}
-	known.Issue(t, wrong, validates)
+}
+
+// Its owner listed only the new key on some day, perhaps while the old one signed. BIND then took both from a set.
+func TestANewStateDoesNotShowAnOldKeyInItsImage(t *testing.T) {
+	p := rolloverPlan(t)
+	files := strings.NewReplacer("20200101000000", onDay(75).Format("20060102150405"),
+		"initial-key $OLD", "initial-key $NEW").Replace(bindCopy(80.5, 75))
+	p.Steps = append(p.Steps, plan.Step{ID: "later", At: 90 * input.Day})
+	pop := updated(t, p, "id\na", csvOf(stateRow(t, files, 80, "")))
+	phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Run(t.Context(), engine.Options{})
+	for i, phase := range must.Have(phases, err) {
+		if (phase.Validates > 0) != (i == 2) {
+			t.Errorf("in phase %d, %d validate", i, phase.Validates)
+		}
+	}
+}
+
+// The hold-downs of the new key and of a standby key end together.
+func TestAStandbyKeyHidesNoLateKey(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Keys["standby"] = must.Have(plan.Parse("", []byte(withKeys(`
+start: 2027-01-01
+end: 1d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {standby: {dnskey: "$OTHER"}}
+initial: {publish: [standby], sign: [standby]}
+steps: []`)))).Keys["standby"]
+	p.Initial.Publish = append(p.Initial.Publish, "standby")
+	p.Initial.PublishedSince["standby"] = p.Initial.PublishedSince["new"]
+	for _, since := range []float64{10, 59, 65, 75} {
+		for _, files := range []string{unboundCopy(80, 80, 2, 0, since), bindCopy(80.5, since)} {
+			lines := slices.Collect(strings.Lines(files))
+			files += strings.Replace(lines[len(lines)-1], "$NEW", "$OTHER", 1)
+			row := importArchive(t, files, func(o *importer.InventoryOptions) { o.Plan, o.Observed = p, onDay(80) })["a"]
+			if got := lastVerdict(t, p, "id\na", csvOf(row)); (got == "validates") != (since < 60) {
+				t.Errorf("since day %.0f it is %s: %v", since, got, row)
+			}
+		}
+	}
+}
+
+func TestAStateIsNoNewerThanItsCopyOrItsLastWrite(t *testing.T) {
+	ahead := stateRow(t, unboundCopy(25, 25, 2, 0, 10), 20, "")
+	if ahead["updates"] != "opaque" || ahead["candidates"] != "" || ahead["observed_at"] != input.FormatDate(onDay(20)) {
+		t.Errorf("five days ahead of its copy: %v", ahead)
+	}
+	if row := stateRow(t, unboundCopy(25, 25, 2, 0, 15), 20, "clock_offset=5d"); row["updates"] != "automatic" {
+		t.Errorf("with its clock: %v", row)
+	}
+	p, stale := rolloverPlan(t), unboundCopy(20, 20, 2, 0, 10)
+	for _, first := range []string{"id\na", csvOf(stateRow(t, stale, 35, ""))} {
+		pop := updated(t, p, first, csvOf(stateRow(t, stale, 39, "")))
+		var drawn population.Resolver
+		must.Have(must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Roster().Shard(0)).Draw(0, &drawn)
+		if got := p.Time(drawn.ObservedAt()); !got.Equal(onDay(20)) {
+			t.Errorf("a state of day 20 counts as seen on %s, after\n%s", got, first)
+		}
+	}
+}
+
+// Its timer ran out on day 58.5 by its own clock, which is after the switch. So it may only call the key trusted.
+func TestASlowClockFromAnotherRowLeavesBINDInDoubt(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Zone.InceptionOffset = 4 * input.Day
+	copyWith := func(since, copied float64, set map[string]string) string {
+		return csvOf(importArchive(t, bindCopy(68.5, since), func(o *importer.InventoryOptions) {
+			o.Plan, o.Observed = p, onDay(copied)
+			o.Fields = set
+		})["a"])
+	}
+	const clock = "id,clock_offset\na,-3d"
+	told := copyWith(55, 71, map[string]string{"clock_offset": "-3d"})
+	if got := lastVerdict(t, p, clock, told); got != "validates" {
+		t.Errorf("a hold-down that the import has corrected to day 58 leaves it %s", got)
+	}
+	p.Steps = append(p.Steps, plan.Step{ID: "later", At: 80 * input.Day})
+	for since, want := range map[float64]string{55: "validates", 58.5: "unknown"} {
+		copied := copyWith(since, 68, nil)
+		if got, turned := lastVerdict(t, p, clock, copied), lastVerdict(t, p, copied, clock); got != want || turned != want {
+			t.Errorf("since day %.1f it is %s, and %s in the other order", since, got, turned)
+		}
+	}
+}
+
+// Its hold-down ends on day 58 by its own clock.
+func TestARarelySlowClockFailsNobody(t *testing.T) {
+	p := rolloverPlan(t)
+	p.Zone.InceptionOffset = 4 * input.Day
+	for clock, want := range map[string]string{
+		"{mix: [{share: 99%, value: 0s}, {share: 1%, value: -3d}]}": "unknown", "{uniform: [-3d, 0s]}": "unknown",
+		"{uniform: [-80h, -72h]}": "fails", "{uniform: [-12h, 12h]}": "validates",
+	} {
+		first := csvOf(importer.Cells{"clock_offset": clock})
+		if got := lastVerdict(t, p, first, csvOf(stateRow(t, bindCopy(39.5, 58), 39, ""))); got != want {
+			t.Errorf("with %s it is %s", clock, got)
+		}
+	}
 }

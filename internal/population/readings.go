@@ -42,14 +42,18 @@ func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyse
 		if r.hasLetProbesPass(b, showsTimers(seen, given)) {
 			add(r.stuckFrom(b), keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
 		}
-		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
 		since, had := keyset.Always, r.timeline.InitialSigners
 		if n := len(b.SeenBefore); n > 0 && b.SeenBefore[n-1].Observed {
 			had, _ = b.SeenBefore[n-1].Shown()
 			since = b.SeenBefore[n-1].At
 		}
+		// RFC 5011 does not drop a key that is still published, so that may have gone at any time since it was seen.
 		if lacking&had&r.timeline.InitialSigners != 0 && since+1 < seen.At {
 			add(since+1, last, func(b *Behaviour) { b.StickTo(trusted) })
+		}
+		// Nor does it empty a state. Until that was made anew, the resolver may have stayed as it was.
+		if seen.HasLearned && len(seen.Learned) == 0 && trusted&^had != 0 && since+1 < seen.At {
+			add(since+1, seen.At, func(b *Behaviour) { b.StickTo(had) })
 		}
 	}
 }

@@ -115,6 +115,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [copy-of-a-promise-brought-it-back](copy-of-a-promise-brought-it-back.md) | A copy of a promise brought back a date that had slipped |
 | [copy-of-one-date-cleared-a-doubt](copy-of-one-date-cleared-a-doubt.md) | A copy of the same date cleared a doubt |
 | [copy-put-helpers-key-in-image](copy-put-helpers-key-in-image.md) | A copy of files put a helper's key into the image |
+| [copy-was-dated-too-late](copy-was-dated-too-late.md) | A fast clock or a stale state let a copy lift a later lag |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
 | [corrected-key-tag-keeps-lag](corrected-key-tag-keeps-lag.md) | A mistyped `--key` leaves its lag after the correction |
@@ -689,6 +690,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [stale-pihole-pair-agreed](stale-pihole-pair-agreed.md) | A stale pair of Pi-hole's files passed for one that agrees |
 | [stale-relay-served-its-clients](stale-relay-served-its-clients.md) | A dnsmasq with a stale ZSK served its clients |
 | [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
+| [standby-key-hid-a-late-key](standby-key-hid-a-late-key.md) | A standby key hid a key that came after the switch |
 | [start-dated-a-missing-key](start-dated-a-missing-key.md) | The plan's start dated a missing key |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |

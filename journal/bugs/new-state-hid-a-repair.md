@@ -20,4 +20,8 @@
 
 **Later fixes,** of a tester's finds, which the same test covers. After a row or copy with only the old key, RFC 5011 explained the added look. But RFC 5011 changes no image, so the deriving now adds a way in which the host stayed as it was (`isMadeAnew`). That also doubts a sound host whose real image has only the new key, if no copy showed that key before. With `born` the look was left out, so the guessed image left a new host `unknown` until its copy. A state without dates, such as Knot's, got no look. It now gets one just before the copy, so a Knot that is first copied after the revocation is `unknown` until then.
 
-**Still open.** A state that is made anew before the revocation has both keys, like that of any new host. A true look at it shows the old key, so this rule cannot doubt it, and the rejected ones would cost a healthy record a reason for each reinstalled host. It needs a look that can say since when a key is trusted. `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` is expected to fail.
+**One rule in the end.** Two shapes were left: a state that is made anew with both keys, and a new state after a copy that had the key only pending, which a tester found. The added look now says what the file shows, that the state was empty then (`learned: []`). RFC 5011 empties no state, so such a look has one more reading in `population/readings.go`: until then the resolver stayed as it was last seen. That replaces `isMadeAnew`, holds for registered rows too, and does not make the row opaque. A reinstalled host that was seen to trust the key gains no doubt. Where the configuration lists the signer, the look has only the listed keys, since a real BIND failed for 316 hours on such a list (round trip 831106).
+
+The tests are `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` and `TestANewStateDoesNotShowAnOldKeyInItsImage`. Three older ones demand the look's new form, and one of them no longer a needless `unknown` after the revocation.
+
+**What no file shows.** Knot dates no trusted key, so a repaired state with both keys is that of a sound host. So is a signal.

@@ -19,11 +19,13 @@ No format changes: looks and candidates can say all this.
 
 **What failed.** The first version took a lone key that was trusted after the switch for a late one. Two round trips then failed falsely, because the state had been made anew. That is now a candidate.
 
-**A clock from another row.** At first only one plain `clock_offset` that is behind corrected a hold-down. Now `facts/clock.go` takes the furthest behind that any draw, drift, candidate or earlier setting allows, less what the import was told. A wide draw can thus give `fails` where the drawn clock would validate. `TestAClockFromAnotherRowCorrectsAHoldDown` tries each form.
+**A clock from another row.** At first only one plain `clock_offset` that is behind corrected a hold-down. Now `facts/clock.go` takes the furthest behind that any draw, drift, candidate or earlier setting allows, less what the import was told. `TestAClockFromAnotherRowCorrectsAHoldDown` tries each form.
 
 A tester then found two faults. A lognormal `clock_set_after` had the least value 0, which means "never set", so a sound host failed. Its least is now a second (`TestAClockThatIsSetAfterADrawnTimeDelaysNoHoldDown`). And a hold-down that had ended by the copy was not corrected, since its date was not in the row. A key that came shortly before it was needed now gets two looks, a second apart, and a slow clock corrects both. A drawn clock makes that row opaque. "Shortly" is `inception_offset` and a day, since a slower clock rejects signatures anyway (`TestASlowClockCorrectsAHoldDownThatHasEnded`).
 
-**Left.** A draw that may leave the clock far behind, however rarely, still gives `fails` where `unknown` would be right. A BIND whose slow clock comes from another row is believed from its copy on, although it may only call the key trusted. An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
+Three more had one cure. A draw that rarely leaves the clock far behind gave `fails`. A BIND with a slow clock from another row was believed from its copy on. And the two looks were corrected again by a clock that the import had been told. Now a hold-down that may end too late gives two ways. The worst has the slowest clock and no later copy's word for the key, and the best has the fastest and all copies (`TestARarelySlowClockFailsNobody`, `TestASlowClockFromAnotherRowLeavesBINDInDoubt`). Two ways for every corrected row were rejected, since the clients of an opaque cache are `unknown`. The cost: such a host stays `unknown` after a repair, until a signal or a new state shows the key, or its import is told the clock.
+
+**Left.** An Unbound that was off, and whose helper saw the key twice, still counts as having seen it once.
 
 **What about 230 further round trips showed.** The first two are fixed. The others are leads, and have no test.
 

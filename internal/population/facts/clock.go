@@ -7,50 +7,91 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 )
 
-// correctHoldDowns dates later those that a host's files show, by as much as its clock may have been further behind
-// than the import was told. It reports whether there were any.
-func (d *derivation) correctHoldDowns() (corrected bool) {
+// A host's files date a hold-down by its own clock, which may have been further behind than the import was told.
+
+// inTrueTime returns some facts with their hold-downs as late as that allows, or nothing if that changes none. If one
+// then ends too late, the facts come a second time at their best.
+func (d *derivation) inTrueTime(facts []Fact) (readings [][]Fact) {
 	if d.row[value.ClockOffset]+d.row[value.ClockDrift]+d.row[value.SettingsBefore]+d.row[value.Candidates] == "" {
-		return false
+		return nil
 	}
-	for i := range d.facts {
-		look := &d.facts[i]
-		if look.Field != fieldKeys || look.Source != Files || look.Dates == "" {
-			continue
-		}
-		s := d.state(look.With)
+	var worst, best []Fact
+	var late keyset.Keys
+	for i := range facts {
+		look := &facts[i]
+		s := d.stateInFiles(look)
 		if s.pending == 0 || s.drawn {
 			continue
 		}
-		told := func(field int) string {
-			i := slices.IndexFunc(d.facts, func(f Fact) bool {
-				return int(f.Field) == field && f.Source == Files && look.Dates.within(f.Dates)
-			})
-			if i < 0 {
-				return ""
-			}
-			return d.facts[i].Value
+		seen := look.Dates.first()
+		told, isKnown := d.toldClockError(seen, s.timer)
+		least, most := d.anyClockError(s.timer)
+		if !isKnown || least >= told {
+			continue
 		}
-		if behind := d.clockError(told, s.timer) - d.leastClockError(s.timer); behind > 0 {
-			seen := look.Dates.Last()
-			for _, days := range look.Dates.appendRuns(nil) {
-				seen = min(seen, days.first)
-			}
-			look.With, corrected = d.asLearned(s.accepted, s.pending, min(s.timer+behind, seen)), true
-			for j := range d.facts { // A look one second later only says when that clock ended the hold-down.
-				if end := &d.facts[j]; end.Field == fieldKeys && end.Source == Files && end.Dates == on(seen+1) {
-					end.With = look.With
+		if worst == nil {
+			worst, best = slices.Clone(facts), slices.Clone(facts)
+		}
+		delay := func(in []Fact, behind int64) (since int64) {
+			since = min(s.timer+max(behind, 0), seen)
+			for j := range in { // A look one second later only says when that clock ended the hold-down.
+				if j == i || d.stateInFiles(&in[j]).accepted&s.pending != 0 && in[j].Dates == on(seen+1) {
+					in[j].With = d.asLearned(s.accepted, s.pending, since)
 				}
 			}
+			return since
+		}
+		delay(best, told-most)
+		if probed := delay(worst, told-least) + rfc5011.HoldDown + day; !d.verifies(s.accepted, probed) {
+			late |= s.pending
 		}
 	}
-	return corrected
+	switch {
+	case worst == nil:
+		return nil
+	case late == 0:
+		return [][]Fact{worst}
+	}
+	// Files may call a key trusted only because its timer has run out.
+	return [][]Fact{slices.DeleteFunc(worst, func(f Fact) bool { return d.stateInFiles(&f).accepted&late != 0 }), best}
 }
 
-// leastClockError returns the least clockError of any way, with any setting that it may have had on a date or since.
-func (d *derivation) leastClockError(at int64) int64 {
+// stateInFiles is empty for any fact but a dated look at a host's files.
+func (w *World) stateInFiles(f *Fact) state {
+	if f.Field != fieldKeys || f.Source != Files || f.Dates == "" {
+		return state{}
+	}
+	return w.state(f.With)
+}
+
+// toldClockError returns the clockError by which the import dated a look. That is of the first copy from then on,
+// which a former row may lack.
+func (d *derivation) toldClockError(seen, at int64) (told int64, isKnown bool) {
+	copied := keyset.Never
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == value.Assumed && f.Source == Files && f.Dates.Last() >= seen {
+			copied = min(copied, f.Dates.without(f.Dates.upTo(seen-1)).first())
+		}
+	}
+	if copied == keyset.Never {
+		return 0, false
+	}
+	told, _ = d.clockError(func(field int) string {
+		for i := range d.facts {
+			if f := &d.facts[i]; int(f.Field) == field && f.Source == Files && on(copied).within(f.Dates) {
+				return f.Value
+			}
+		}
+		return ""
+	}, at)
+	return told, true
+}
+
+// anyClockError bounds the clockError of every way, with any setting that it may have had on a date or since.
+func (d *derivation) anyClockError(at int64) (least, most int64) {
 	ways, _ := waysIn(d.row[value.Candidates])
 	entries, _ := value.Split(nil, value.OpList, d.row[value.SettingsBefore])
 	for _, entry := range entries {
@@ -65,24 +106,25 @@ func (d *derivation) leastClockError(at int64) int64 {
 			ways = append(ways, way)
 		}
 	}
-	least := d.clockError(func(field int) string { return d.row[field] }, at)
+	least, most = d.clockError(func(field int) string { return d.row[field] }, at)
 	for i := range ways {
-		least = min(least, d.clockError(func(field int) string { return overlaid(&d.row, &ways[i], field) }, at))
+		low, high := d.clockError(func(field int) string { return overlaid(&d.row, &ways[i], field) }, at)
+		least, most = min(least, low), max(most, high)
 	}
-	return least
+	return least, most
 }
 
-// clockError returns the least by which a clock with some settings is ahead on a date.
-func (w *World) clockError(setting func(field int) string, at int64) int64 {
-	offset, _ := bounds(setting(value.ClockOffset))
+// clockError bounds by how much a clock with some settings is ahead on a date.
+func (w *World) clockError(setting func(field int) string, at int64) (least, most int64) {
+	least, most = bounds(setting(value.ClockOffset))
 	if soonest, latest := bounds(setting(value.ClockSetAfter)); soonest > 0 { // It is wrong only just after a start.
-		offset = 0
+		least, most = 0, 0
 	} else if latest > 0 {
-		offset = min(offset, 0)
+		least, most = min(least, 0), max(most, 0)
 	}
 	slowest, fastest := bounds(setting(value.ClockDrift))
 	run := min(max(at-w.start, -keyset.MaxPast), longestRun*day)
-	return offset + min(slowest*run, fastest*run)/draw.Billion
+	return least + min(slowest*run, fastest*run)/draw.Billion, most + max(slowest*run, fastest*run)/draw.Billion
 }
 
 // bounds returns the least and the most of a stored number that is zero by default. One without a bound has a billion.

@@ -62,6 +62,15 @@ func (d Dates) Last() int64 {
 	return readGap(&in)
 }
 
+// first returns the earliest moment, or keyset.Always if there is none.
+func (d Dates) first() int64 {
+	first := d.Last()
+	for _, r := range d.appendRuns(make([]run, 0, 16)) {
+		first = min(first, r.first)
+	}
+	return first
+}
+
 // appendGap counts in days where it can. The lowest bit is set where it counts in seconds.
 func appendGap(out []byte, seconds int64) []byte {
 	if seconds%day == 0 {

@@ -100,7 +100,7 @@ func (w *World) Derive(r Record) Derived {
 	d.begin(w, r)
 	d.settings()
 	d.earlierSettings()
-	corrected, holdsNewKey := d.correctHoldDowns(), false
+	holdsNewKey := false
 	if d.unknown[value.Updates] != nil {
 		seen := d.history(d.facts, silent)
 		holdsNewKey = slices.ContainsFunc(append(seen.changes, seen.looks[max(len(seen.looks)-1, 0):]...),
@@ -117,8 +117,8 @@ func (w *World) Derive(r Record) Derived {
 		return (f.isLook() || f.Field == value.SeenBefore) && (!f.Retracted || f.Row == ofRegistered || f.Row == 0)
 	}
 	// The registered keys stand as they were written only while nothing else speaks of keys or casts doubt on them.
-	hasOwnLookOnly := r.Registered != nil && !r.Registered.isSignal() && !corrected &&
-		!d.signalled && !slices.ContainsFunc(r.Facts, isLook)
+	hasOwnLookOnly := r.Registered != nil && !r.Registered.isSignal() &&
+		!d.signalled && !slices.ContainsFunc(r.Facts, isLook) && d.inTrueTime(d.facts) == nil
 	hasUndatedLook := d.lastLook != nil && d.lastLook.isUndated()
 	switch {
 	case hasOwnLookOnly && !hasUndatedLook && !d.mayHoldHelpersKey(&value.Row{}, d.facts):

@@ -279,12 +279,6 @@ func (h *history) alternatives() (all [][]look) {
 			all = append(all, h.with(h.holding(change, change.trusted|last.trusted), change.at))
 		}
 	}
-	for i := 1; i < len(h.looks); i++ {
-		if before, l := h.looks[i-1], &h.looks[i]; h.isMadeAnew(l, &before) {
-			before.at = l.at - day
-			all = append(all, slices.Insert(slices.Clone(h.looks), i, before))
-		}
-	}
 	if last := h.last(); h.stolen != 0 && !last.drawn {
 		all = append(all, h.endingWith(h.holding(*last, last.trusted|h.stolen)))
 	}

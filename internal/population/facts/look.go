@@ -50,13 +50,6 @@ func (w *World) lacks(l, other *look) bool {
 	return !l.drawn && !other.drawn && w.ofPlan(other.trusted)&^l.trusted != 0
 }
 
-// isMadeAnew reports whether a host's state and image have just keys of which the look before knows nothing. RFC 5011
-// changes no image, so the host may have stayed as it was until somebody repaired it.
-func (w *World) isMadeAnew(l, before *look) bool {
-	return l.Source == Files && !l.drawn && !before.drawn && before.at < l.at-day && w.ofPlan(l.accepted) != 0 &&
-		l.accepted&(w.plan.Image|before.trusted|before.pending) == 0 && w.isItsImage(l)
-}
-
 // worse returns what stands of two looks, if nothing shows which came first.
 func (w *World) worse(a, b look) look {
 	switch aLacks, bLacks := w.lacks(&a, &b), w.lacks(&b, &a); {

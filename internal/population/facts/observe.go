@@ -32,10 +32,15 @@ func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 				observed = d.appendSilent(observed, way, looks)
 			}
 		}
-		own := d.looksFor(way)
-		try(own)
-		if d.mayHoldHelpersKey(way, own) {
-			try(slices.DeleteFunc(slices.Clone(own), d.mayCopyHelpersKey))
+		readings := [][]Fact{d.looksFor(way)}
+		if corrected := d.inTrueTime(readings[0]); corrected != nil {
+			readings = corrected
+		}
+		for _, own := range readings {
+			try(own)
+			if d.mayHoldHelpersKey(way, own) {
+				try(slices.DeleteFunc(slices.Clone(own), d.mayCopyHelpersKey))
+			}
 		}
 	}
 	if len(observed) == 0 {
@@ -62,7 +67,7 @@ func (d *derivation) looksFor(way *value.Row) []Fact {
 	if !givesLook(way) {
 		return d.facts
 	}
-	stated := d.latest[value.Updates]
+	stated, written := d.latest[value.Updates], d.date(way[value.ObservedAt])
 	var theirs value.Row
 	var others []Fact
 	for _, f := range d.facts {
@@ -72,7 +77,13 @@ func (d *derivation) looksFor(way *value.Row) []Fact {
 			theirs[value.Anchors], theirs[value.Learned] = f.Value, f.With
 			theirs[value.ObservedAt], f.Dates = f.written, f.Dates.without(stated.Dates)
 		}
-		if f.isLook() && (!cameWith || f.Dates != "") {
+		// Other copies of a stale state are no newer than its last write.
+		isStale := f.isLook() && stated.Source == Files && f.Source == Files &&
+			written != noDate && f.Dates.Last() > written
+		if isStale {
+			f.Dates = f.Dates.upTo(written)
+		}
+		if f.isLook() && (!cameWith && !isStale || f.Dates != "") {
 			others = append(others, f)
 		}
 	}

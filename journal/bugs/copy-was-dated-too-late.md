@@ -1,0 +1,13 @@
+# A copy was dated later than it could speak
+
+**Found by** a tester who tried to lift a saved lag with older evidence.
+
+**How it showed.** Two copies lifted a lag of 20 April, so that the revocation needed no reason. One was made on 17 April, of a host whose clock is five days fast. The other was made on 21 April, of a state that was last written on 1 March.
+
+**Cause.** A row took the latest of `--observed` and its state's own times.
+
+**Fix.** A state that is dated over a day after its copy keeps `--observed`, and is opaque, since either date may be wrong. Less may be a time zone. A state that may be stuck and has a new key gets a candidate that was seen at its last write, as a read-only one did already. The gate goes by the earliest candidate. A state without a new key gets none, so that it still `fails` after the switch.
+
+**Test.** `TestAStateIsNoNewerThanItsCopyOrItsLastWrite`.
+
+**Cost.** An `--observed` that is over a day too early was silently corrected, and now gives a note and `unknown`.
