@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,8 +33,6 @@ const (
 type intake struct {
 	budget int64
 	bytes  *semaphore.Weighted
-	// writes counts those that are under way.
-	writes atomic.Int64
 
 	// waiting holds the HTTP/2 connections on which a body waits. Two would use up a connection's window,
 	// and stall the very request that they wait for.
@@ -65,8 +62,7 @@ func answerBody[T any](ask func(*http.Request, []byte) (T, error)) bodyHandler {
 // is refused, and uses up its id in s, which is nil for a route that has none.
 func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		in.writes.Add(1)
-		defer in.writes.Add(-1)
+		memory.Carry(r.Context(), 0)
 		r.Body = &pacedBody{ReadCloser: r.Body, control: http.NewResponseController(w)}
 		body, err := readMore(r, nil, smallBodyBytes)
 		most, held := in.budget/bodyCopies, int64(0)
@@ -88,12 +84,10 @@ func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 		if err != nil {
 			return err
 		}
-		company := service.Company{Others: in.hasSeveral, Own: keptCopies * int64(len(body))}
-		return handler(w, r.WithContext(service.WithCompany(r.Context(), company)), body)
+		memory.Carry(r.Context(), keptCopies*int64(len(body)))
+		return handler(w, r, body)
 	}
 }
-
-func (in *intake) hasSeveral() bool { return in.writes.Load() > 1 }
 
 // A pacedBody cuts off a client that is too slow. The time between reads is not counted against it.
 type pacedBody struct {

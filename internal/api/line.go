@@ -27,13 +27,12 @@ const (
 type line struct {
 	places chan struct{}
 	served atomic.Int64
-	// priority is that of a memory.Job.
-	priority int
+	task   memory.Task
 }
 
 // newLine returns a line for at most so many requests at a time, which each take about so many bytes.
 func newLine(most int, bytes int64) *line {
-	return &line{places: make(chan struct{}, parallel.Affordable(bytes, most))}
+	return &line{places: make(chan struct{}, parallel.Affordable(bytes, most)), task: memory.Reading}
 }
 
 // inTurn has a handler wait for a place.
@@ -51,7 +50,7 @@ func (l *line) inTurn(handler wire.Handler) wire.Handler {
 func (l *line) admit(handler wire.Handler) wire.Handler {
 	return l.inTurn(func(w http.ResponseWriter, r *http.Request) error {
 		var cutOff error
-		err := memory.Answer(r.Context(), l.priority, func(ctx context.Context) error {
+		err := memory.Answer(r.Context(), l.task, func(ctx context.Context) error {
 			begun, err := hurry(ctx, handler, w, r)
 			if begun { // It cannot be repeated.
 				cutOff, err = err, nil

@@ -69,7 +69,7 @@ func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
 // questionLines keeps downloads, which last as long as their clients like, from holding up the other questions.
 func questionLines(bytes int64) (summaries, downloads *line) {
 	summaries, downloads = newLine(8, bytes), newLine(8, bytes)
-	downloads.priority-- // One that has begun cannot be repeated.
+	downloads.task.Priority-- // One that has begun cannot be repeated.
 	return summaries, downloads
 }
 

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -64,17 +63,16 @@ func (r *sweepRequest) tabulate(ctx context.Context, s service.Service, _ *http.
 	}
 	runner := &sweep.Runner{Service: s, Seeds: r.Seeds, Phase: r.Phase, InFlight: int(r.Parallel)}
 	var variants []*sweep.Variant
-	err := memory.Prepare(ctx, func(ctx context.Context) error {
+	making := memory.Task{
+		Doing: "making the variants", Fix: "ask for fewer, or sweep with the command line, which makes them itself",
+	}
+	err := memory.Answer(ctx, making, func(ctx context.Context) error {
 		base, err := sweep.ParseBase(ctx, r.Plan, r.Population)
 		if err == nil {
 			variants, err = runner.Prepare(base, request)
 		}
 		return cmp.Or(ctx.Err(), err)
 	})
-	if errors.Is(err, memory.ErrTooLarge) {
-		err = fault.Refusedf("the replica stopped while making the variants: %w", err).
-			WithFix("raise its budget, ask for fewer, or sweep with the command line, which makes them itself")
-	}
 	if err != nil {
 		return nil, err
 	}

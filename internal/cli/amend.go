@@ -99,7 +99,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	request.Plan = document
 	var resolvers *population.Population
 	if len(files.population) > 0 {
-		resolvers, err = a.readPopulation(cmd.Context(), files.population, nil)
+		resolvers, err = population.ReadFor(nil, files.population...)
 		if err != nil {
 			return err
 		}
@@ -118,7 +118,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		if len(files.added) > 0 || files.revises() {
 			run, revised, err = a.saveRevision(ctx, svc, request, p, files)
 		} else {
-			run, err = a.saveAmendment(ctx, svc, request, p, resolvers)
+			run, err = saveAmendment(ctx, svc, request, p, resolvers)
 		}
 		if err != nil {
 			return err
@@ -140,12 +140,12 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 }
 
 // saveAmendment saves a request with its population, which is nil if that stays as it is.
-func (a *app) saveAmendment(
+func saveAmendment(
 	ctx context.Context, svc service.Service, request service.AmendRequest,
 	p *plan.Plan, resolvers *population.Population,
 ) (_ journal.Run, err error) {
 	if resolvers != nil {
-		request.Population, err = a.uploadFor(ctx, svc, request.Run, p, resolvers)
+		request.Population, err = uploadFor(ctx, svc, request.Run, p, resolvers)
 		if err != nil {
 			return journal.Run{}, err
 		}
@@ -173,7 +173,7 @@ func readOptionalPlan(file string) (*plan.Plan, service.Document, error) {
 
 // uploadFor uploads a population for a run, whose own plan applies if p is nil.
 // It checks the population here, where a mistake can be named by file and line.
-func (a *app) uploadFor(
+func uploadFor(
 	ctx context.Context, svc service.Service, name string, p *plan.Plan, resolvers *population.Population,
 ) (service.Document, error) {
 	run, err := svc.Run(ctx, name)
@@ -186,8 +186,7 @@ func (a *app) uploadFor(
 			return nil, err
 		}
 	}
-	check := func(context.Context) (any, error) { return nil, resolvers.Check(p) }
-	if _, err := limited(ctx, a, "checking the population", check); err != nil {
+	if err := resolvers.Check(p); err != nil {
 		return nil, err
 	}
 	return service.Upload(ctx, svc, resolvers)

@@ -35,7 +35,7 @@ func (a *app) addedBefore(
 		if !grew {
 			continue
 		}
-		revised, err := a.revise(ctx, svc, earlier, files, false)
+		revised, err := revise(ctx, svc, earlier, files, false)
 		if fault.KindOf(err) == fault.BadInput {
 			continue
 		}
@@ -71,7 +71,7 @@ func isSaved(ctx context.Context, svc service.Service, p *population.Population,
 
 // stillStand reports whether some inventories would change no resolver as an update.
 func (a *app) stillStand(ctx context.Context, svc service.Service, run journal.Run, files []string) bool {
-	revised, err := a.revise(ctx, svc, run, amendedFiles{updates: files}, false)
+	revised, err := revise(ctx, svc, run, amendedFiles{updates: files}, false)
 	alters := func(c population.Change) bool { return c.Added || len(c.Fields) > 0 }
 	return err == nil && !slices.ContainsFunc(revised.changes, alters)
 }

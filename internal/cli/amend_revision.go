@@ -21,33 +21,31 @@ type revision struct {
 	repeats bool
 }
 
-func (a *app) revise(
+func revise(
 	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, newModel bool,
-) (revision, error) {
+) (r revision, _ error) {
 	inputs := run.Inputs
 	inputs.Model = jobs.Model // A population reads the same under every model.
 	job, err := records.LoadJob(ctx, svc, inputs)
 	if err != nil {
 		return revision{}, err
 	}
-	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
-		roster := job.Roster()
-		if newModel {
-			roster, err = service.CarriedOver(ctx, svc, run, roster)
-			if err != nil {
-				return r, err
-			}
+	roster := job.Roster()
+	if newModel {
+		roster, err = service.CarriedOver(ctx, svc, run, roster)
+		if err != nil {
+			return r, err
 		}
-		if files.revises() {
-			r.population, r.changes, err = service.Revised(ctx, svc, run, roster, population.Revision{
-				Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
-			})
-		} else {
-			r.population, err = roster.Extend(ctx, sourcesOf(files.added)...)
-			r.repeats = err == nil && roster.RepeatedBy(r.population.Manifest)
-		}
-		return r, err
-	})
+	}
+	if files.revises() {
+		r.population, r.changes, err = service.Revised(ctx, svc, run, roster, population.Revision{
+			Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
+		})
+	} else {
+		r.population, err = roster.Extend(ctx, sourcesOf(files.added)...)
+		r.repeats = err == nil && roster.RepeatedBy(r.population.Manifest)
+	}
+	return r, err
 }
 
 // saveRevision starts again if another write changes the run's inputs first, or if an equal one is refused
@@ -57,7 +55,7 @@ func (a *app) saveRevision(
 ) (journal.Run, revision, error) {
 	base, err := svc.Run(ctx, request.Run)
 	for err == nil {
-		revised, reviseErr := a.revise(ctx, svc, base, files, request.NewModel)
+		revised, reviseErr := revise(ctx, svc, base, files, request.NewModel)
 		if fault.KindOf(reviseErr) == fault.BadInput && len(files.added) > 0 {
 			request.Population, reviseErr = a.addedBefore(ctx, svc, base, files, reviseErr)
 		} else if revised.repeats {
@@ -69,7 +67,7 @@ func (a *app) saveRevision(
 		}
 		was := base
 		request.Inputs = &was.Inputs
-		saved, refusal := a.saveAmendment(ctx, svc, request, p, revised.population)
+		saved, refusal := saveAmendment(ctx, svc, request, p, revised.population)
 		if refusal == nil || fault.KindOf(refusal) != fault.Refused {
 			return saved, revised, refusal
 		}

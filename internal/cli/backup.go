@@ -126,9 +126,8 @@ func (a *app) withSalvaged(cmd *cobra.Command, use func(context.Context, service
 	if err != nil {
 		return err
 	}
-	ctx, cancel := a.bounded(cmd.Context())
-	defer cancel()
-	return embedded.With(ctx, home, use)
+	a.allow(tidyGrace)
+	return embedded.With(cmd.Context(), home, use)
 }
 
 func (a *app) verifyBackup(path string, incomplete bool) error {

@@ -7,7 +7,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -39,8 +38,10 @@ type app struct {
 	stdout, stderr io.Writer
 	// output writes every file and folder that the operator names.
 	output output.Guard
-	// witness is set once the command has saved a run, after which its output may still fail.
-	witness *writeWitness
+	// witness is that of the command's latest connection, or of the first over which it has sent a write.
+	witness atomic.Pointer[writeWitness]
+	// grace is how long the command is waited for once its context has ended.
+	grace atomic.Int64
 	// started is set once the arguments are accepted. Any earlier error is a usage error.
 	started bool
 	// printed is set once the result has begun, after which no other JSON document may follow.
@@ -67,8 +68,8 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		// The flags are read only as far as the first mistake.
 		a.json = a.json || slices.Contains(args, "--json")
 		err = usageError(cmd, err)
-	case a.witness != nil:
-		err = a.explain(a.witness, err)
+	case a.sentWrite() && a.witness.Load().listed.Load(): // Its output may still have failed.
+		err = a.explain(a.witness.Load(), err)
 	}
 	return a.fail(err)
 }
@@ -102,14 +103,6 @@ func (a *app) fail(err error) int {
 	case <-late:
 	}
 	return code
-}
-
-// bounded returns a context that ends when --timeout runs out, counted from the start of the command.
-func (a *app) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	if a.timeout <= 0 {
-		return context.WithCancel(ctx)
-	}
-	return context.WithDeadline(ctx, a.began.Add(a.timeout))
 }
 
 // print writes a command's result: document under --json, and otherwise what view draws.

@@ -82,8 +82,8 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 	if err != nil {
 		return err
 	}
-	ctx, cancel := a.bounded(cmd.Context())
-	defer cancel()
+	a.allow(tidyGrace)
+	ctx := cmd.Context()
 	lock, err := home.Lock(ctx)
 	if err != nil {
 		return err

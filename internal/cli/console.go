@@ -26,7 +26,8 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(logs) > 0 {
-				if err := a.readSignals(cmd.Context(), logs, captureFlags{}, &cfg.Signals); err != nil {
+				read := func(ctx context.Context) error { return a.readSignals(ctx, logs, captureFlags{}, &cfg.Signals) }
+				if err := a.limited(cmd.Context(), read); err != nil {
 					return err
 				}
 			}

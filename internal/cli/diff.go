@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/export"
@@ -44,9 +43,7 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 				if err != nil {
 					return err
 				}
-				return memory.Read(ctx, func(ctx context.Context) error {
-					return a.diff(ctx, before, after, query, out)
-				})
+				return a.diff(ctx, before, after, query, out)
 			})
 		},
 	}

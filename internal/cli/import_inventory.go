@@ -136,18 +136,12 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 				return err
 			}
 		}
-		result, err := limited(cmd.Context(), a, "importing", func(ctx context.Context) (imported, error) {
-			inventory, err := read(ctx, paths, options)
-			if err != nil {
-				return imported{}, err
-			}
-			wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
-			return imported{inventory, inventory.CSV(), inventory.Notes, wrote}, nil
-		})
+		inventory, err := read(cmd.Context(), paths, options)
 		if err != nil {
 			return err
 		}
-		return a.printImported(result, output)
+		wrote := "Wrote " + display.Plural(len(inventory.Rows), "resolver") + " to "
+		return a.printImported(imported{inventory, inventory.CSV(), inventory.Notes, wrote}, output)
 	}
 	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
 	addKeyFlag(cmd, &options.Tags)

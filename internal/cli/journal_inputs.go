@@ -28,7 +28,7 @@ func (a *app) writeInputs(
 	if err != nil {
 		return err
 	}
-	files, err := limited(ctx, a, "writing the population", job.Roster().Files)
+	files, err := job.Roster().Files(ctx)
 	if err != nil {
 		return err
 	}

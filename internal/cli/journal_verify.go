@@ -43,9 +43,7 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 		keep = spool.InBudget()
 		defer keep.Reset()
 	}
-	record, err := limited(ctx, a, "reading the export", func(ctx context.Context) (*audit.Record, error) {
-		return readRecord(ctx, options.verify, keep)
-	})
+	record, err := readRecord(ctx, options.verify, keep)
 	if err != nil {
 		return err
 	}
@@ -64,7 +62,7 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	}
 	v.Signed = v.Signer != nil
 	if err == nil && options.rehearse {
-		v.Rehearsed, err = limited(ctx, a, "rehearsing it again", record.Rehearse)
+		v.Rehearsed, err = record.Rehearse(ctx)
 	}
 	if err != nil {
 		return fault.From(err).At(options.verify, 0)

@@ -77,7 +77,7 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "population")
 	cmd.MarkFlagsMutuallyExclusive("run", "seed")
-	cmd.AddCommand(a.labDeviceCommand(&f), a.labServeCommand(&f), a.labStormCommand(&f))
+	cmd.AddCommand(a.labDeviceCommand(&f), lasting(a.labServeCommand(&f)), a.labStormCommand(&f))
 	return cmd
 }
 
@@ -100,6 +100,7 @@ func (a *app) runLab(cmd *cobra.Command, args []string, f *labFlags) error {
 		return err
 	}
 	f.options.Parallel = cmp.Or(f.options.Parallel, runtime.GOMAXPROCS(0))
+	a.allow(tidyGrace)
 	bench, err := rig.New(cmd.Context(), f.unpacked(), keyring)
 	if err != nil {
 		return err

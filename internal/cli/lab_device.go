@@ -132,12 +132,10 @@ func (a *app) tryDevice(ctx context.Context, p *plan.Plan, f *deviceFlags) error
 		defer server.Close()
 		f.SetClock = server.SetClock
 	}
-	ctx, cancel := a.bounded(ctx)
-	defer cancel()
+	a.allow(tidyGrace)
 	result, err := device.Try(ctx, p, f.Options)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fault.Unavailablef("time ran out after %v", a.timeout).
-			WithFix("reset the device, and give a longer --timeout")
+		return fault.Unavailablef("the trial had not ended, so reset the device before another")
 	}
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ seconds as real queries, and prints the model's prediction beside what happened.
 				return err
 			}
 			if len(args) > 0 {
-				inputs, err := a.stormOfPlan(cmd.Context(), f, args[0])
+				inputs, err := stormOfPlan(f, args[0])
 				if err != nil {
 					return err
 				}
@@ -77,8 +77,8 @@ func (f *labFlags) prepareStorm(args []string, options *storm.Options) (err erro
 	return err
 }
 
-func (a *app) stormOfPlan(ctx context.Context, f *labFlags, path string) (storm.Inputs, error) {
-	p, resolvers, err := a.readInputs(ctx, path, f.populations)
+func stormOfPlan(f *labFlags, path string) (storm.Inputs, error) {
+	p, resolvers, err := readInputs(path, f.populations)
 	if err != nil {
 		return storm.Inputs{}, err
 	}
@@ -101,6 +101,7 @@ func stormOfRun(ctx context.Context, svc service.Service, name string) (inputs s
 
 func (a *app) runStorm(ctx context.Context, inputs storm.Inputs, options storm.Options) error {
 	a.notef("Measuring NSD on 127.0.0.1, then replaying up to %s.", display.Plural(options.Seconds, "second"))
+	a.allow(tidyGrace)
 	result, err := storm.Run(ctx, inputs, options)
 	if err != nil {
 		return err

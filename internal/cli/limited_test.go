@@ -17,13 +17,19 @@ func TestWorkThatIgnoresItsContextIsHeldToTheBudget(t *testing.T) {
 		debug.SetMemoryLimit(before)
 		memory.Budget()
 	})
-	_, err := limited(t.Context(), &app{}, "hoarding", func(context.Context) (int, error) {
-		hoard := make([]byte, 20<<20)
-		runtime.GC()
-		<-t.Context().Done()
-		return int(hoard[len(hoard)-1]), nil
-	})
-	if fault.KindOf(err) != fault.Refused || !strings.Contains(err.Error(), "budget of 16 MiB") {
-		t.Errorf("got %v", err)
+	for sent, want := range map[bool]fault.Kind{false: fault.Refused, true: fault.Unavailable} {
+		a := &app{}
+		a.witness.Store(new(writeWitness))
+		a.witness.Load().sent.Store(sent)
+		err := a.limited(t.Context(), func(context.Context) error {
+			hoard := make([]byte, 20<<20)
+			defer runtime.KeepAlive(hoard)
+			runtime.GC()
+			<-t.Context().Done()
+			return nil
+		})
+		if fault.KindOf(err) != want || !strings.Contains(err.Error(), "budget of 16 MiB") {
+			t.Errorf("with a write sent %t, got %v", sent, err)
+		}
 	}
 }

@@ -15,26 +15,18 @@ import (
 
 // readSignals fills in what logs of key-tag signals and captures hold.
 func (a *app) readSignals(ctx context.Context, paths []string, flags captureFlags, given *observe.Signals) error {
-	type found struct {
-		log *signals.Log
-		*traffic.Traffic
-	}
-	read, err := limited(ctx, a, "reading the signals", func(ctx context.Context) (found, error) {
-		log := signals.NewBuilder()
-		files, err := readLogs(log, paths, flags.sites)
-		if err != nil || len(files) == 0 {
-			return found{log.Log(), &traffic.Traffic{}}, err
-		}
-		seen, err := traffic.Read(ctx, files, flags.allPorts())
+	log, read := signals.NewBuilder(), &traffic.Traffic{}
+	files, err := readLogs(log, paths, flags.sites)
+	if err == nil && len(files) > 0 {
+		read, err = traffic.Read(ctx, files, flags.allPorts())
 		if err == nil {
-			err = seen.AddSignals(log)
+			err = read.AddSignals(log)
 		}
-		return found{log.Log(), seen}, err
-	})
+	}
 	if err != nil {
 		return err
 	}
-	given.Log, given.Sites = read.log, read.Sites
+	given.Log, given.Sites = log.Log(), read.Sites
 	for _, note := range read.Notes() {
 		a.notef("%s", note)
 	}

@@ -71,7 +71,7 @@ func (a *app) rehearse(
 	if err := cmp.Or(checkOptionalName(request.Run), journal.CheckNote(request.Note)); err != nil {
 		return err
 	}
-	p, resolvers, err := a.readInputs(cmd.Context(), planFile, populationFiles)
+	p, resolvers, err := readInputs(planFile, populationFiles)
 	if err != nil {
 		return err
 	}
@@ -111,14 +111,12 @@ func (a *app) finishRehearsal(ctx context.Context, svc service.Service, run jour
 }
 
 // readInputs reads a plan and a population and checks them against each other, so that bad input saves nothing.
-func (a *app) readInputs(
-	ctx context.Context, planFile string, populationFiles []string,
-) (*plan.Plan, *population.Population, error) {
+func readInputs(planFile string, populationFiles []string) (*plan.Plan, *population.Population, error) {
 	p, err := plan.Read(planFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	resolvers, err := a.readPopulation(ctx, populationFiles, p)
+	resolvers, err := population.ReadFor(p, populationFiles...)
 	return p, resolvers, err
 }
 

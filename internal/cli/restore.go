@@ -36,6 +36,7 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 			if err != nil {
 				return cmp.Or(backup.Err(), err)
 			}
+			a.allow(tidyGrace)
 			var cluster string
 			if cmd.Flags().Changed("cluster") {
 				cluster, err = a.restoreReplica(cmd.Context(), backup)

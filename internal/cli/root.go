@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -28,13 +29,13 @@ func (a *app) addCommands(root *cobra.Command) {
 		a.cancelCommand(), a.deleteCommand())
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
 		a.remedyCommand(), a.sizeCommand(), a.sensitivityCommand(), a.diffCommand(), a.backoutCommand(),
-		a.observeCommand(), a.watchCommand(), a.consoleCommand())
+		a.observeCommand(), lasting(a.watchCommand()), lasting(a.consoleCommand()))
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
 	addGroup(root, "Compare with real resolvers", a.labCommand())
 
-	addGroup(root, "Run a cluster", a.upCommand(), a.statusCommand(), a.clusterCommand(), a.serveCommand(),
-		a.restoreCommand())
+	addGroup(root, "Run a cluster", lasting(a.upCommand()), a.statusCommand(), a.clusterCommand(),
+		a.serveCommand(), a.restoreCommand())
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
@@ -96,7 +97,13 @@ func (a *app) frame(cmd *cobra.Command) {
 		if err := a.checkOutputs(cmd); err != nil {
 			return err
 		}
-		return run(cmd, args)
+		if _, lasts := cmd.Annotations[lastingAnnotation]; lasts {
+			return run(cmd, args)
+		}
+		return a.limited(cmd.Context(), func(ctx context.Context) error {
+			cmd.SetContext(ctx)
+			return run(cmd, args)
+		})
 	}
 }
 

@@ -20,8 +20,16 @@ type writeWitness struct {
 	saved atomic.Pointer[journal.Run]
 	// listed is set once a write was for more than the command's own work.
 	listed atomic.Bool
+	// sent is set before any such write.
+	sent atomic.Bool
 	// read holds each run as it was first read, by its name.
 	read sync.Map
+}
+
+// sentWrite reports whether a write may have been saved that is for more than the command's own work.
+func (a *app) sentWrite() bool {
+	w := a.witness.Load()
+	return w != nil && (w.sent.Load() || w.listed.Load())
 }
 
 // explain keeps a command that has saved something from ending with the exit code that says it has not.
@@ -81,6 +89,8 @@ func writeTo[Request any, Write service.Write[Request]](
 	if err := w.keepToRun(ctx, name, Write(&request).Delivered()); err != nil {
 		return journal.Run{}, err
 	}
+	branch, _ := any(request).(service.BranchRequest)
+	w.sent.CompareAndSwap(false, !branch.Background)
 	return w.note(write(ctx, request))
 }
 
@@ -128,6 +138,7 @@ func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
 }
 
 func (w *writeWitness) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
+	w.sent.CompareAndSwap(false, !request.Background)
 	return w.note(w.Service.Rehearse(ctx, request))
 }
 
@@ -160,9 +171,11 @@ func (w *writeWitness) KeepStudy(ctx context.Context, request service.StudyReque
 }
 
 func (w *writeWitness) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
+	w.sent.Store(true)
 	return w.note(w.Service.Cancel(ctx, request))
 }
 
 func (w *writeWitness) Delete(ctx context.Context, request service.RunRequest) (journal.Run, error) {
+	w.sent.Store(true)
 	return w.note(w.Service.Delete(ctx, request))
 }

@@ -34,10 +34,10 @@ func (a *app) serveCommand() *cobra.Command {
 "rollcall cluster init", and --data its data folder. It logs JSON lines to standard error.`,
 	}
 	cmd.AddCommand(
-		a.serveRole(pki.Replica, "Keep a replica of the journal, and answer operators", "replica-1"),
-		a.serveRole(pki.Coordinator, "Lead rehearsals, and look after workers", "coordinator-1"),
-		a.serveRole(pki.Worker, "Compute verdicts", "worker"),
-		a.serveTogether(),
+		lasting(a.serveRole(pki.Replica, "Keep a replica of the journal, and answer operators", "replica-1")),
+		lasting(a.serveRole(pki.Coordinator, "Lead rehearsals, and look after workers", "coordinator-1")),
+		lasting(a.serveRole(pki.Worker, "Compute verdicts", "worker")),
+		lasting(a.serveTogether()),
 	)
 	return cmd
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ func study[Result any](
 	if a.cluster != "" {
 		scratch.Threads = clusterThreads
 	}
+	a.allow(tidyGrace)
 	var whole *Result
 	err := a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		run, err := svc.Run(ctx, name)
@@ -90,8 +92,8 @@ func (a *app) noteProgress(bar *progressBar, scratch *sweep.Scratch) (stop func(
 
 func (a *app) discard(cmd *cobra.Command, scratch *sweep.Scratch) {
 	limit := tidyingUp
-	if cmd.Context().Err() == nil && a.cluster == "" { // The folder must first be opened again.
-		limit = stuckAfter
+	if !errors.Is(context.Cause(cmd.Context()), context.Canceled) && a.cluster == "" {
+		limit = tidyGrace // The folder must first be opened again.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), limit)
 	defer cancel()

@@ -111,7 +111,7 @@ func (a *app) withRunner(cmd *cobra.Command, o *sweepOptions, use func(context.C
 }
 
 func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
-	base, err := a.readBase(cmd.Context(), o)
+	base, err := sweep.ReadBase(o.planFile, o.populationFiles)
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err := checkOptionalName(o.name); err != nil {
 		return err
 	}
-	base, err := a.readBase(cmd.Context(), o)
+	base, err := sweep.ReadBase(o.planFile, o.populationFiles)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestAReplicaThatWasNotUpgradedOpensNoGate(t *testing.T) {
 	s.run.Phases[1].Step = "publish"
 	s.run.Phases[2].Step, s.run.Phases[2].Irreversible = "revoke", true
 
-	_, err := quietApp().saveAmendment(t.Context(), s, service.AmendRequest{NewModel: true}, nil, nil)
+	_, err := saveAmendment(t.Context(), s, service.AmendRequest{NewModel: true}, nil, nil)
 	if fault.KindOf(err) != fault.Unavailable || !strings.Contains(err.Error(), "still has model 3") {
 		t.Errorf("carrying the run over gives %v", err)
 	}

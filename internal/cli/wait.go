@@ -138,9 +138,10 @@ func (a *app) completeRuns(n int) cobra.CompletionFunc {
 		}
 		var names []string
 		a.readEnvironment(cmd)
-		a.timeout = 2 * time.Second
+		ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
+		defer cancel()
 		// Without a journal there is nothing to offer.
-		_ = a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+		_ = a.useService(ctx, func(ctx context.Context, svc service.Service) error {
 			runs, err := svc.Runs(ctx)
 			for _, run := range runs {
 				names = append(names, run.Name)

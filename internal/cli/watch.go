@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/service"
@@ -48,9 +49,9 @@ While a saved departure stands, an irreversible step of a real rollover needs --
   rollcall watch real --server north=192.0.2.1:53 --traffic captures --save --listen 127.0.0.1:9153`,
 		Args: cobra.MatchAll(arguments("RUN"), func(*cobra.Command, []string) error { return w.checkFlags() }),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w.prepare(cmd, args[0])
+			w.prepare(cmd.Context(), args[0])
 			if w.once {
-				return w.lookOnce(cmd.Context())
+				return a.limited(cmd.Context(), w.lookOnce)
 			}
 			return w.keepLooking(cmd.Context())
 		},
@@ -88,14 +89,17 @@ func (w *watching) checkFlags() error {
 	return nil
 }
 
-func (w *watching) prepare(cmd *cobra.Command, run string) {
+func (w *watching) prepare(ctx context.Context, run string) {
 	w.Run, w.Now = run, func() time.Time { return cmp.Or(w.at, time.Now()) }
 	// Each use has a connection of its own, which leaves a data folder free for other commands in between.
 	w.Connect = func(use func(context.Context, service.Service) error) error {
+		since := w.began
 		if !w.once {
-			w.began = time.Now() // A running watch has no end, so its timeout is for each use.
+			since = time.Now() // A running watch has no end, so its timeout is for each use.
 		}
-		return w.withService(cmd, use)
+		ctx, cancel := w.bounded(ctx, since)
+		defer cancel()
+		return w.useService(ctx, use)
 	}
 	if w.folder != "" {
 		w.Traffic = &traffic.Folder{Path: w.folder, Ports: w.captures.allPorts()}
@@ -128,7 +132,7 @@ func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 }
 
 func (w *watching) lookOnce(ctx context.Context) error {
-	round, err := limited(ctx, w.app, "watching", w.look)
+	round, err := w.look(ctx)
 	if round == nil {
 		return err
 	}
@@ -161,7 +165,12 @@ func (w *watching) keepLooking(ctx context.Context) error {
 	}
 	var shown *watch.Round
 	for going := true; going; going = parallel.Sleep(ctx, w.every) {
-		round, err := w.look(ctx)
+		var round *watch.Round
+		task := memory.Task{Doing: "watching", Fix: "keep fewer captures in the folder"}
+		err := memory.Confine(ctx, task, func(ctx context.Context) (err error) {
+			round, err = w.look(ctx)
+			return err
+		})
 		switch {
 		case ctx.Err() != nil:
 			return nil

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/testsize"
@@ -18,9 +16,7 @@ import (
 func TestARunningWatchOutlastsItsTimeout(t *testing.T) {
 	w := &watching{app: &app{data: t.TempDir(), timeout: time.Minute, began: time.Now().Add(-time.Hour)}}
 	must.Have(folder.OpenOrCreate(w.data, 1, 1))
-	cmd := new(cobra.Command)
-	cmd.SetContext(t.Context())
-	w.prepare(cmd, "r")
+	w.prepare(t.Context(), "r")
 	if err := w.Connect(func(ctx context.Context, _ service.Service) error { return ctx.Err() }); err != nil {
 		t.Error(err)
 	}
@@ -32,12 +28,12 @@ func TestACommandThatIsStuckEndsSoonAfterItsTimeout(t *testing.T) {
 	a := &app{data: t.TempDir()}
 	must.Have(folder.OpenOrCreate(a.data, 1, 1))
 	ctx, end := context.WithCancel(t.Context())
-	cmd := new(cobra.Command)
-	cmd.SetContext(ctx)
-	err := a.withService(cmd, func(context.Context, service.Service) error {
-		end()
-		parallel.Sleep(t.Context(), time.Minute)
-		return nil
+	err := a.limited(ctx, func(ctx context.Context) error {
+		return a.useService(ctx, func(context.Context, service.Service) error {
+			end()
+			parallel.Sleep(t.Context(), time.Minute)
+			return nil
+		})
 	})
 	if err == nil {
 		t.Error("it waited for the stuck use")

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 )
 
 // A request is a page's parameters, or a form's fields.
@@ -43,7 +44,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		err = fault.BadInputf("the request cannot be read: %w", err)
 	} else {
-		err = h(ctx, w, query)
+		err = memory.Serve(ctx, func(ctx context.Context) error { return h(ctx, w, query) })
 	}
 	if err == nil {
 		return

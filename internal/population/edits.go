@@ -1,10 +1,13 @@
 package population
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/diff"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
@@ -57,13 +60,34 @@ func (e *Edits) AddValues(values []diff.Value) {
 
 // AddPopulation adds how a later roster differs. Generated resolvers differ by their groups.
 func (e *Edits) AddPopulation(ctx context.Context, earlier, later *Roster) error {
-	before, earlierErr := earlier.manifest.YAML()
-	after, laterErr := later.manifest.YAML()
+	before, earlierErr := earlier.manifest.beyond(later.manifest).YAML()
+	after, laterErr := later.manifest.beyond(earlier.manifest).YAML()
+	if err := cmp.Or(earlierErr, laterErr, memory.Room(ctx, diff.Bytes(before, after))); err != nil {
+		return err
+	}
 	values, err := diff.Documents(before, after)
 	e.AddValues(values)
-	return cmp.Or(earlierErr, laterErr, err,
+	return cmp.Or(err,
 		e.addRows(ctx, earlier, func(part *Edits, s *Shard) error { return part.addChanges(s, later) }),
 		e.addRows(ctx, later, func(part *Edits, s *Shard) error { return part.addNewcomers(s, earlier) }))
+}
+
+// beyond leaves out the generated groups that another manifest has too. The first of those stays, so that both still
+// have a list, whose items are compared one by one.
+func (m *Manifest) beyond(other *Manifest) *Manifest {
+	theirs := map[string]Group{}
+	for _, g := range other.Groups {
+		theirs[g.Name] = g
+	}
+	own, shared := *m, 0
+	own.Groups = slices.DeleteFunc(slices.Clone(m.Groups), func(g Group) bool {
+		if twin := theirs[g.Name]; g.Count == 0 || twin.Count != g.Count || !bytes.Equal(twin.Fields, g.Fields) {
+			return false
+		}
+		shared++
+		return shared > 1
+	})
+	return &own
 }
 
 // addRows holds the parts of only a few shards at a time.

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
@@ -26,28 +25,6 @@ func newTurns() turns {
 	return make(turns, parallel.Affordable(bytes, most))
 }
 
-// A Company is what a write has beside it in a replica's memory.
-type Company struct {
-	// Others reports whether other writes are under way.
-	Others func() bool
-	// Own is about what the request itself holds, in bytes.
-	Own int64
-}
-
-type companyKey struct{}
-
-// WithCompany returns a context for a write that a replica has been sent.
-func WithCompany(ctx context.Context, c Company) context.Context {
-	return context.WithValue(ctx, companyKey{}, c)
-}
-
-func companyOf(ctx context.Context) Company {
-	if c, known := ctx.Value(companyKey{}).(Company); known {
-		return c
-	}
-	return Company{Others: func() bool { return false }}
-}
-
 // inTurn has the work of a large write wait for that of others.
 func inTurn[T any](ctx context.Context, t turns, large bool, work func(context.Context) (T, error)) (none T, _ error) {
 	if large {
@@ -61,6 +38,10 @@ func inTurn[T any](ctx context.Context, t turns, large bool, work func(context.C
 	return work(ctx)
 }
 
+var checking = memory.Task{
+	Doing: "checking the request", Fix: "send an inventory or an update with the command line, which reads it itself",
+}
+
 // guarded is inTurn for work that holds a whole document or inventory, and so may be called again or refused.
 // It must save nothing: the outcome of a command that is interrupted on its way to the ledger is not known.
 func guarded[T any](ctx context.Context, t turns, large bool, work func(context.Context) (T, error)) (T, error) {
@@ -68,22 +49,10 @@ func guarded[T any](ctx context.Context, t turns, large bool, work func(context.
 		return work(ctx)
 	}
 	return inTurn(ctx, t, large, func(ctx context.Context) (result T, err error) {
-		company := companyOf(ctx)
-		crowded := company.Others()
-		err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
+		err = memory.Answer(ctx, checking, func(ctx context.Context) (err error) {
 			result, err = work(ctx)
 			return err
 		})
-		const fix = "send an inventory or an update with the command line, which reads it itself"
-		switch {
-		case !errors.Is(err, memory.ErrTooLarge):
-		case crowded || company.Others() || memory.HalfFull(company.Own): // The guard cannot tell whose it is.
-			err = fault.Unavailablef("other writes or work leave this replica too little memory for this one").
-				WithFix("repeat the write later or at another replica, or " + fix)
-		default:
-			err = fault.Refusedf("the replica stopped while checking the request: %w", err).
-				WithFix("raise its budget, or " + fix)
-		}
 		return result, err
 	})
 }
@@ -114,9 +83,9 @@ func withCaches[T any](ctx context.Context, d draft, bind func() (T, error)) (bo
 	for _, chunk := range d.manifest.Caches {
 		bytes += int64(min(chunk.Rows, population.ShardSize)) * cacheBytes
 	}
-	if budget := memory.Budget(); bytes > budget {
-		return bound, fault.Refusedf("the replica cannot hold the inventory's shared caches: %w of %d MiB",
-			memory.ErrTooLarge, budget>>20).WithFix("raise its GOMEMLIMIT")
+	if err := memory.Fits(bytes); err != nil {
+		return bound, fault.Refusedf("the replica cannot hold the inventory's shared caches: %w", err).
+			WithFix("raise its budget")
 	}
 	full := memory.Allocate(ctx, bytes, func() { bound, err = bind() })
 	return bound, cmp.Or(full, err)

@@ -1,10 +1,13 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/diff"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -130,13 +133,28 @@ func (l *Local) edits(ctx context.Context, run journal.Run, d draft) (population
 	if err != nil {
 		return edits, err
 	}
-	values, err := plan.Differences(saved.plan, d.plan)
-	edits.AddValues(values)
-	if err != nil || saved.manifest.Hash() == d.manifest.Hash() {
+	old, oldErr := saved.plan.MarshalJSON()
+	amended, amendedErr := d.plan.MarshalJSON()
+	if err := cmp.Or(oldErr, amendedErr); err != nil {
 		return edits, err
 	}
-	return inTurn(ctx, l.turns, saved.isLarge() || d.isLarge(), func(ctx context.Context) (population.Edits, error) {
+	trees, samePeople := diff.Bytes(old, amended), saved.manifest.Hash() == d.manifest.Hash()
+	large := trees > smallTreeBytes || !samePeople && (saved.isLarge() || d.isLarge())
+	return guarded(ctx, l.turns, large, func(ctx context.Context) (population.Edits, error) {
 		all := edits // What an earlier try has added must not count twice.
+		if !bytes.Equal(old, amended) {
+			if err := memory.Room(ctx, trees); err != nil {
+				return all, err
+			}
+			values, err := plan.Differences(saved.plan, d.plan)
+			if err != nil {
+				return all, err
+			}
+			all.AddValues(values)
+		}
+		if samePeople {
+			return all, nil
+		}
 		earlier, earlierErr := l.roster(ctx, saved, run.Seed)
 		later, laterErr := l.roster(ctx, d, run.Seed)
 		err := cmp.Or(earlierErr, laterErr)

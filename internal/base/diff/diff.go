@@ -33,6 +33,12 @@ func Documents(before, after []byte) ([]Value, error) {
 	return between("", append(was.Content, empty)[0], append(is.Content, empty)[0]), nil
 }
 
+// Bytes is about the most memory that Documents takes.
+func Bytes(before, after []byte) int64 {
+	const forEachByte = 40
+	return forEachByte * int64(len(before)+len(after))
+}
+
 func between(path string, was, is *yaml.Node) (values []Value) {
 	oldNames, oldParts := parts(was)
 	newNames, newParts := parts(is)

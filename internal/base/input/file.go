@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 )
 
 // MaxFileBytes limits a hand-written file, such as a plan or a list of groups.
@@ -31,6 +32,11 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 		return nil, Unreadable(path, err)
 	}
 	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Size() <= limit {
+		if err := memory.Fits(2 * info.Size()); err != nil { // It is read in pieces, and faster than a guard acts.
+			return nil, fault.From(err).At(path, 0)
+		}
+	}
 	return ReadText(path, file, limit)
 }
 

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"runtime/debug"
 	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
 )
 
 // guardKey finds, in the context of some work, the Guard that has called it.
@@ -35,6 +38,18 @@ func Allocate(ctx context.Context, bytes int64, allocate func()) error {
 // Room is Allocate for work that takes so many bytes bit by bit, and cannot be interrupted on the way.
 func Room(ctx context.Context, bytes int64) error {
 	return cmp.Or(ctx.Err(), Allocate(ctx, bytes, func() {}))
+}
+
+// Fits refuses so many bytes if they alone are over the budget. It gives no budget to a program that has none.
+func Fits(bytes int64) error {
+	if budget := debug.SetMemoryLimit(-1); bytes > max(budget, ownBytes) {
+		return tooLarge(budget)
+	}
+	return nil
+}
+
+func tooLarge(budget int64) error {
+	return fault.Refusedf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, budget>>20)
 }
 
 // An Allocator is Allocate for code that has no context. A nil one always has room.

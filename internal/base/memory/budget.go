@@ -47,7 +47,12 @@ func Settle(bytes int64, drop func()) {
 }
 
 // Process returns the guard that all the nodes of this process share.
-var Process = sync.OnceValue(func() *Guard { return NewGuard(Budget()) })
+func Process() *Guard {
+	others.hasNodes.Store(true)
+	return process()
+}
+
+var process = sync.OnceValue(func() *Guard { return NewGuard(Budget()) })
 
 // Available is the least of the limits that the system tells of. Only Linux tells of the first two.
 func Available() int64 {

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 )
 
@@ -52,6 +51,8 @@ type Guard struct {
 	caches    *memo.Pool
 	// senior, unless nil, is another guard of the process. While that has work, this leaves it room to act first.
 	senior *Guard
+	// ceiling is set for the guard of one whole command or request, and gives the most bytes that may be in use.
+	ceiling func() int64
 
 	mu       sync.Mutex
 	line     []*call       // by urgency and then by age
@@ -111,10 +112,7 @@ func CanShed(ctx context.Context) {
 
 // NewGuard returns a guard that watches the whole process.
 func NewGuard(budget int64) *Guard {
-	g := &Guard{
-		inUse: liveHeap, caches: memo.Shared, moved: make(chan struct{}),
-		allocated: func() int64 { return measure("/memory/classes/heap/objects:bytes") },
-	}
+	g := &Guard{inUse: liveHeap, allocated: allocated, caches: memo.Shared, moved: make(chan struct{})}
 	g.budget.Store(budget)
 	return g
 }
@@ -136,6 +134,8 @@ func liveHeap(collect bool) int64 {
 	return measure("/gc/heap/live:bytes")
 }
 
+func allocated() int64 { return measure("/memory/classes/heap/objects:bytes") }
+
 func measure(metric string) int64 {
 	sample := []metrics.Sample{{Name: metric}}
 	metrics.Read(sample)
@@ -149,6 +149,7 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 	}
 	c := g.enter(job)
 	defer g.leave(c)
+	defer g.tellConfinements()()
 	for waits := g.crowded(c); ; waits = true {
 		if waits {
 			if err := g.awaitFront(ctx, c); err != nil {
@@ -166,7 +167,7 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 		case err == nil || !errors.Is(context.Cause(trying), ErrInterrupted):
 			return err
 		case t.last:
-			return fault.Refusedf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, g.Budget()>>20)
+			return tooLarge(g.Budget())
 		case t.blamed:
 			threads = max(threads/4, 1)
 		}
@@ -279,14 +280,20 @@ func (g *Guard) isAwake(id any) bool {
 	})
 }
 
-// over leaves a fifth of the budget for garbage, or the collector would never rest.
 func (g *Guard) over(collect bool) bool {
-	most := g.Budget() / 5 * 4
+	if g.ceiling != nil { // Another guard's work may begin or end during the collection.
+		before := g.ceiling()
+		return g.inUse(collect)+g.expected.Load() > max(before, g.ceiling())
+	}
+	most := g.usualCeiling()
 	if g.senior != nil && g.senior.hasWork() {
 		most = g.Budget()
 	}
 	return g.inUse(collect)+g.expected.Load() > most
 }
+
+// usualCeiling leaves a fifth of the budget for garbage, or the collector would never rest.
+func (g *Guard) usualCeiling() int64 { return g.Budget() / 5 * 4 }
 
 func (g *Guard) hasWork() bool {
 	g.mu.Lock()

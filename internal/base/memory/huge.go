@@ -24,7 +24,7 @@ func Expect(bytes int64) {
 	const piece, least, adviseHugePages = 32 << 20, 256 << 20, 14
 	asked.Lock()
 	defer asked.Unlock()
-	bytes = min(bytes, Budget()/2-measure("/memory/classes/heap/objects:bytes"))
+	bytes = min(bytes, Budget()/2-allocated())
 	if bytes < max(least, 2*asked.bytes) ||
 		!strings.Contains(readText("/sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]") {
 		return

@@ -13,41 +13,52 @@ var commands, requests = sync.OnceValue(newJunior), sync.OnceValue(newJunior)
 
 func newJunior() *Guard {
 	g := NewGuard(Budget())
-	g.senior = Process()
+	g.senior = process()
 	return g
 }
 
-// Read keeps a reader of a run's records within the budget. Readers that fit one by one take turns, so read may be
-// called again. One that does not fit alone is refused. Within other guarded work, it is a part of that.
+// A Task says how some work lines up, and what its refusal says.
+type Task struct {
+	// Priority is lowest for the last to be interrupted.
+	Priority int
+	// Doing completes "stopped while", and Fix completes "raise the budget, or".
+	Doing, Fix string
+}
+
+// Reading is the Task of a reader of a run's records.
+var Reading = Task{Doing: "reading the records", Fix: "ask for one phase"}
+
+// Read has the readers of a run's records take turns where memory is short, so read may be called again. One that
+// does not fit alone is refused. Within other such work, it is a part of that.
 func Read(ctx context.Context, read func(context.Context) error) error {
-	return wordRefusal(commands().within(ctx, 0, read))
+	return commands().within(ctx, Reading, read)
 }
 
-// Answer is Read for a request to a node. The lowest priority is the last to be interrupted.
-func Answer(ctx context.Context, priority int, read func(context.Context) error) error {
-	return wordRefusal(requests().within(ctx, priority, read))
+// Answer is Read for a part of a request to a node, which must save nothing. If others may be to blame, the request
+// is not refused but invited to come again.
+func Answer(ctx context.Context, task Task, work func(context.Context) error) error {
+	return requests().within(ctx, task, work)
 }
 
-// Prepare is Answer for the work that a write takes before anything is saved. Its caller words the refusal.
-func Prepare(ctx context.Context, work func(context.Context) error) error {
-	return requests().within(ctx, 0, work)
-}
-
-// HalfFull reports whether over half of the budget is in use after a collection, beside so many bytes.
-func HalfFull(beside int64) bool { return liveHeap(true)-beside > Budget()/2 }
-
-func (g *Guard) within(ctx context.Context, priority int, work func(context.Context) error) error {
-	if ctx.Value(guardKey{}) != nil {
+func (g *Guard) within(ctx context.Context, task Task, work func(context.Context) error) error {
+	if outer, guarded := ctx.Value(guardKey{}).(*Guard); guarded && outer.ceiling == nil {
 		return work(ctx)
 	}
-	job := Job{ID: new(int), Priority: priority}
-	return g.Do(ctx, job, 1, func(ctx context.Context, _ int) error { return work(ctx) })
+	hadCompany := hasCompany(ctx)
+	job := Job{ID: new(int), Priority: task.Priority}
+	err := g.Do(ctx, job, 1, func(ctx context.Context, _ int) error { return work(ctx) })
+	if isUnworded(err) && (hadCompany || hasCompany(ctx) || isHalfFull(ctx)) {
+		return invite(err)
+	}
+	return task.word(err)
 }
 
-func wordRefusal(err error) error {
-	if errors.Is(err, ErrTooLarge) {
-		return fault.Refusedf("stopped while reading the records: %w", err).
-			WithFix("raise the budget, or ask for one phase")
+// isUnworded reports whether an error is a guard's own refusal, to which nobody has added advice.
+func isUnworded(err error) bool { return errors.Is(err, ErrTooLarge) && fault.From(err).Fix == "" }
+
+func (t Task) word(err error) error {
+	if isUnworded(err) {
+		return fault.Refusedf("stopped while %s: %w", t.Doing, err).WithFix("raise the budget, or %s", t.Fix)
 	}
 	return err
 }

@@ -91,12 +91,13 @@ func filesAt(site, pattern string) (files []File, _ error) {
 }
 
 // eachFileIn visits the regular files in and below a folder, once each however many links lead there, and the links
-// that lead nowhere. It passes over hidden ones, such as rsync's halves.
+// that lead nowhere. It passes over hidden ones, such as rsync's halves. It goes on past what it cannot read,
+// and returns the first such error.
 func eachFileIn(folder string, visit func(path string, info fs.FileInfo)) error {
 	return walk(folder, map[string]bool{targetOf(folder): true}, visit)
 }
 
-func walk(folder string, seen map[string]bool, visit func(path string, info fs.FileInfo)) error {
+func walk(folder string, seen map[string]bool, visit func(path string, info fs.FileInfo)) (unread error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return input.Unreadable(folder, err)
@@ -115,16 +116,14 @@ func walk(folder string, seen map[string]bool, visit func(path string, info fs.F
 		switch {
 		case errors.Is(err, fs.ErrNotExist): // It was rotated away.
 		case err != nil:
-			return input.Unreadable(path, err)
+			unread = cmp.Or[error](unread, input.Unreadable(path, err))
 		case info.IsDir():
-			if err := walk(path, seen, visit); err != nil {
-				return err
-			}
+			unread = cmp.Or(unread, walk(path, seen, visit))
 		case info.Mode().IsRegular() || info.Mode()&fs.ModeSymlink != 0:
 			visit(path, info)
 		}
 	}
-	return nil
+	return unread
 }
 
 // SiteIn returns the position of a site in a plan. A plan with only one has the whole root there, by any name.

@@ -100,12 +100,15 @@ func (f *Folder) refresh(ctx context.Context, changes []int64) error {
 		}
 		files = append(files, file)
 	})
-	if err == nil {
-		err = parallel.Limited(ctx, len(fresh), readers(), func(ctx context.Context, i int) error {
-			fresh[i].unread = fresh[i].read(ctx, f.Ports, changes)
-			return ctx.Err()
-		})
+	if err != nil && files == nil {
+		return err
+	} else if err != nil { // A subfolder counts as one more file that cannot be read.
+		files = append(files, &counted{parts: make([][]count, parts()), unread: err})
 	}
+	err = parallel.Limited(ctx, len(fresh), readers(), func(ctx context.Context, i int) error {
+		fresh[i].unread = fresh[i].read(ctx, f.Ports, changes)
+		return ctx.Err()
+	})
 	if err == nil {
 		f.files, f.changes = files, changes
 	}

@@ -94,6 +94,11 @@ type search struct {
 
 // Jumps reads what is new, and searches all of it.
 func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
+	defer func() {
+		if ctx.Err() != nil { // Memory may be short, and the next round needs some to ask the servers.
+			f.files = nil
+		}
+	}()
 	if err := f.refresh(ctx, zone.Changes); err != nil {
 		return nil, err
 	}

@@ -66,16 +66,13 @@ func (r *Reviewer) Answer(ctx context.Context, q Question) (Answer, error) {
 		case <-ctx.Done():
 			return answer, ctx.Err()
 		}
-		err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
+		comparing := memory.Task{Doing: "a coordinator compared the saved logs", Fix: "give the step a reason"}
+		err = memory.Answer(ctx, comparing, func(ctx context.Context) (err error) {
 			answer, err = r.review(ctx, q)
 			return cmp.Or(ctx.Err(), err)
 		})
 		return answer, err
 	})
-	if errors.Is(err, memory.ErrTooLarge) {
-		err = fault.Refusedf("a coordinator stopped while comparing the saved logs: %w", err).
-			WithFix("raise its budget")
-	}
 	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused || kind == fault.NotFound {
 		return Answer{Refusal: fault.From(err)}, nil
 	}

@@ -16,6 +16,7 @@ import (
 	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/transport/pki"
 )
@@ -61,7 +62,7 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 		err := rule.admit(w, r)
 		if err == nil {
 			sendReceipts(response, r)
-			err = parallel.Catch(func() error { return cmp.Or(handler(response, r), response.refusal) })
+			err = parallel.Catch(func() error { return cmp.Or(serveInBudget(handler, response, r), response.refusal) })
 		}
 		switch {
 		case err == nil:
@@ -128,6 +129,15 @@ func (r Rule) admit(w http.ResponseWriter, request *http.Request) error {
 	}
 	request.Body = http.MaxBytesReader(w, request.Body, r.MaxBytes)
 	return nil
+}
+
+// serveInBudget confines whatever people ask. The nodes' own traffic must go on however short memory is.
+func serveInBudget(handler Handler, w http.ResponseWriter, request *http.Request) error {
+	if Caller(request.Context()).Role.IsNode() {
+		return handler(w, request)
+	}
+	serve := func(ctx context.Context) error { return handler(w, request.WithContext(ctx)) }
+	return memory.Serve(request.Context(), serve)
 }
 
 type callerKey struct{}
