@@ -77,8 +77,12 @@ func joinBlobs(blobs [][]byte) []byte {
 }
 
 func splitBlobs(joined []byte) ([][]byte, error) {
+	const most = 1 << 16
 	var blobs [][]byte
 	for len(joined) > 0 {
+		if len(blobs) == most {
+			return nil, fault.BadInputf("there are over %d blobs", most)
+		}
 		blob, n := protowire.ConsumeBytes(joined)
 		if n <= 1 {
 			return nil, fault.BadInputf("blob %d is empty or cut short", len(blobs)+1)

@@ -24,11 +24,16 @@ import (
 )
 
 func mounted() (*servicetest.Cluster, *wire.Mux) {
-	cluster, mux := servicetest.New(), wire.NewMux()
+	cluster := servicetest.New()
+	return cluster, mountedOn(cluster)
+}
+
+func mountedOn(cluster *servicetest.Cluster) *wire.Mux {
+	mux := wire.NewMux()
 	api.Mount(mux, cluster)
 	api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, cluster.Coordinator()))
 	api.MountJournal(mux, cluster.Store)
-	return cluster, mux
+	return mux
 }
 
 func ask(mux *wire.Mux, role pki.Role, request *http.Request) *httptest.ResponseRecorder {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -29,7 +31,14 @@ func decodeRequest[Request any](r *http.Request, body []byte, request *Request) 
 	if len(body) == 0 {
 		body = []byte("{}")
 	}
-	return wire.DecodeJSON(r, body, request)
+	// The intake has allowed for its copies, but a list of very short objects takes more, and cannot be interrupted.
+	const objectBytes = 400
+	more := objectBytes*int64(bytes.Count(body, []byte("{"))) - bodyCopies*int64(len(body))
+	if err := memory.Fits(more); err != nil {
+		return fault.From(err).WithFix("raise the budget, or send less")
+	}
+	full := memory.Allocate(r.Context(), more, func() { err = wire.DecodeJSON(r, body, request) })
+	return cmp.Or(full, err)
 }
 
 func formAsJSON(form *multipart.Reader, request reflect.Type) ([]byte, error) {

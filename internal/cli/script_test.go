@@ -17,6 +17,7 @@ import (
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
 		"rollcall": func() { os.Exit(Main(os.Args[1:], os.Stdout, os.Stderr)) },
+		"measured": measured,
 	})
 }
 

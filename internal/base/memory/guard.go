@@ -307,7 +307,8 @@ func (g *Guard) watch() {
 		if g.senior == nil && g.over(false) { // Readers are few, and an interruption may cut an answer off.
 			g.thinOut()
 		}
-		if !g.over(false) || !g.canInterrupt() || !g.over(true) || !g.canInterrupt() {
+		// A confinement spares itself one collection, during which its work would grow.
+		if !g.over(false) || !g.canInterrupt() || g.ceiling == nil && !g.over(true) || !g.canInterrupt() {
 			continue // The work may have ended during the collection.
 		}
 		g.caches.Empty()
