@@ -1,11 +1,14 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"runtime"
@@ -16,6 +19,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
@@ -217,5 +221,74 @@ func TestAReviewAtTheGateKeepsToTheBudget(t *testing.T) {
 	must.Have(replica.SaveWatch(ctx, service.WatchRequest{Run: "real", Of: run.Position(), Looks: looks}))
 	if got := must.Have(replica.Report(ctx, "real")).Objections.String(); !strings.Contains(got, "memory") {
 		t.Errorf("the objections are %q", got)
+	}
+}
+
+func TestARouteWithoutAGuardOfItsOwnIsConfined(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	debug.SetMemoryLimit(64 << 20)
+	_, mux := mounted()
+	mux.Handle("GET /v1/new", wire.Allow(pki.Operator), func(_ http.ResponseWriter, r *http.Request) error {
+		defer runtime.KeepAlive(make([]byte, 80<<20))
+		runtime.GC()
+		<-r.Context().Done()
+		return r.Context().Err()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	got := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/new", nil))
+	if got.Code != http.StatusServiceUnavailable || !strings.Contains(got.Body.String(), "budget of 64 MiB") {
+		t.Errorf("got %d %s", got.Code, got.Body)
+	}
+}
+
+func TestASweepIsRefusedForGoodOnlyIfItIsAlone(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	debug.SetMemoryLimit(64 << 20)
+	_, mux := mounted()
+	sweep := fmt.Sprintf(`{"plan": %q, "population": %q}`, servicetest.Plan, groupsOf(60_000, 1))
+	slow, sender := io.Pipe()
+	other, ended := postText(t.Context(), "/v1/sweeps", ""), make(chan struct{})
+	other.Body, other.ContentLength = slow, 1<<10
+	go func() {
+		defer close(ended)
+		ask(mux, pki.Operator, other)
+	}()
+	must.Have(sender.Write([]byte("{")))
+	for _, want := range []int{http.StatusServiceUnavailable, http.StatusConflict} {
+		if got := ask(mux, pki.Operator, postText(t.Context(), "/v1/sweeps", sweep)); got.Code != want {
+			t.Errorf("got %d %.300s, want %d", got.Code, got.Body, want)
+		}
+		sender.CloseWithError(io.ErrUnexpectedEOF)
+		<-ended
+	}
+}
+
+func TestADryRunComparesOnlyTheGroupsThatDiffer(t *testing.T) {
+	testsize.Long(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	ctx, cluster := t.Context(), servicetest.Eager{Cluster: servicetest.New()}
+	upload := func(groups []byte) service.Document {
+		return must.Have(service.Upload(ctx, cluster, must.Have(population.Parse("g.yaml", groups))))
+	}
+	groups, request := groupsOf(20_000, 1), rehearsal("r")
+	request.Through, request.Population = "baseline", upload(groups)
+	must.Have(cluster.Rehearse(ctx, request))
+	cluster.Follow(t)
+	one, all := upload(bytes.Replace(groups, []byte("o7,"), []byte("p7,"), 1)), upload(groupsOf(20_000, 2))
+	debug.SetMemoryLimit(96 << 20)
+	preview, err := cluster.TryAmend(ctx, service.AmendRequest{Run: "r", Population: one})
+	if err != nil || preview.Values.Count != 1 || preview.Values.First[0].Path != "groups.as7.owner" {
+		t.Errorf("got %+v and %v", preview.Values, err)
+	}
+	_, err = cluster.TryAmend(ctx, service.AmendRequest{Run: "r", Population: all})
+	if !errors.Is(err, memory.ErrTooLarge) {
+		t.Errorf("a change of all gives %v", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -209,6 +210,8 @@ func command[Request, Answer any, Write service.Write[Request]](
 		switch {
 		case flaw != nil && s == nil:
 			return none, flaw
+		case errors.Is(unreadable, memory.ErrTooLarge):
+			return none, service.RefuseUnread(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), unreadable)
 		case unreadable != nil:
 			return none, service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), flaw)
 		}

@@ -26,7 +26,9 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 		Args: arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(logs) > 0 {
-				read := func(ctx context.Context) error { return a.readSignals(ctx, logs, captureFlags{}, &cfg.Signals) }
+				read := func(ctx context.Context) error {
+					return a.readSignals(ctx, logs, captureFlags{}, &cfg.Signals)
+				}
 				if err := a.limited(cmd.Context(), read); err != nil {
 					return err
 				}

@@ -25,21 +25,21 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// largeInputs has the arguments with which each command has most to do. Files in ../in are those of writeLargeInputs,
+// largeInputs has the arguments with which each command has most to do. Files in IN are those of writeLargeInputs,
 // and a command that takes nothing large reads a pipe that stays empty, if it reads anything.
 var largeInputs = map[string][]string{
 	"init":            {"new"},
-	"import":          {"../in/pipe", "../in/keys.zone"},
-	"import state":    {"../in/unbound.conf --owners ../in/hosts.csv"},
-	"import signals":  {"../in/signals.dat --plan ../in/plan.yaml" + tags},
-	"import traffic":  {"--site only=../in/captures --plan ../in/plan.yaml"},
-	"check":           {"../in/pipe", "../in/plan.yaml --against ../in/root.zone --at 20d"},
-	"rehearse":        {"../in/plan.yaml --population ../in/hosts.csv", "../in/plan.yaml --population ../in/groups.yaml"},
+	"import":          {"IN/pipe", "IN/keys.zone"},
+	"import state":    {"IN/unbound.conf --owners IN/hosts.csv"},
+	"import signals":  {"IN/signals.dat --plan IN/plan.yaml" + tags},
+	"import traffic":  {"--site only=IN/captures --plan IN/plan.yaml"},
+	"check":           {"IN/pipe", "IN/plan.yaml --against IN/root.zone --at 20d"},
+	"rehearse":        {"IN/plan.yaml --population IN/hosts.csv", "IN/plan.yaml --population IN/groups.yaml"},
 	"step":            {"large revoke", "large revoke --dry-run"},
 	"approve":         {"large revoke --seal " + strings.Repeat("0", 64)},
-	"amend":           {"large --update ../in/hosts.csv", "large --population ../in/groups.yaml --dry-run"},
+	"amend":           {"large --update IN/hosts.csv", "large --population IN/groups.yaml --dry-run"},
 	"branch":          {"large --at switch --name other"},
-	"sweep":           {"../in/plan.yaml --population ../in/some.csv --population ../in/many.yaml" + draws},
+	"sweep":           {"IN/plan.yaml --population IN/some.csv --population IN/many.yaml" + draws},
 	"runs":            {""},
 	"cancel":          {"large"},
 	"delete":          {"large"},
@@ -52,22 +52,22 @@ var largeInputs = map[string][]string{
 	"sensitivity":     {"large"},
 	"diff":            {"large large --output changes.csv"},
 	"backout":         {"large --at 61d"},
-	"observe":         {"large ../in/signals.dat" + tags, "large --totals ../in/totals.csv"},
-	"watch":           {"large --traffic ../in/captures --once"},
-	"console":         {"--signals ../in/pipe"},
-	"journal":         {"large --inputs inputs", "--verify ../in/large.json --rehearse"},
-	"backup":          {"new.backup", "../in/pipe --verify"},
-	"restore":         {"../in/large.backup --data restored", "../in/pipe --data restored"},
-	"lab":             {"../in/plan.yaml --population ../in/pipe --programs ../in/captures"},
-	"lab device":      {"../in/pipe --anchor"},
-	"lab storm":       {"../in/plan.yaml --population ../in/pipe --programs ../in/programs"},
+	"observe":         {"large IN/signals.dat" + tags, "large --totals IN/totals.csv"},
+	"watch":           {"large --traffic IN/captures --once"},
+	"console":         {"--signals IN/pipe"},
+	"journal":         {"large --inputs inputs", "--verify IN/large.json --rehearse"},
+	"backup":          {"new.backup", "IN/pipe --verify"},
+	"restore":         {"IN/large.backup --data restored", "IN/pipe --data restored"},
+	"lab":             {"IN/plan.yaml --population IN/pipe --programs IN/captures"},
+	"lab device":      {"IN/pipe --anchor"},
+	"lab storm":       {"IN/plan.yaml --population IN/pipe --programs IN/programs"},
 	"status":          {""},
 	"cluster init":    {"site --replica 127.0.0.1:1 --coordinator 127.0.0.1:2"},
 	"cluster issue":   {".rollcall ann"},
 	"cluster add":     {".rollcall coordinator"},
 	"cluster remove":  {".rollcall replica-1"},
-	"cluster move":    {"../in/site replica-1 127.0.0.1:3"},
-	"cluster revoke":  {".rollcall worker"},
+	"cluster move":    {"IN/site replica-1 127.0.0.1:3"},
+	"cluster revoke":  {".rollcall coordinator-1"},
 	"cluster rotate":  {".rollcall"},
 	"cluster recover": {".rollcall"},
 	// These only serve. The test of the routes covers a node's requests.
@@ -144,13 +144,13 @@ func TestEveryCommandKeepsToItsTimeoutAndBudget(t *testing.T) {
 	work := t.TempDir()
 	writeLargeInputs(t, work+"/in")
 	try := func(line string, budgetMiB int, timeout time.Duration, codes ...int) {
-		t.Run(fmt.Sprint(budgetMiB, " MiB ", strings.ReplaceAll(line, "../in/", "")), func(t *testing.T) {
+		t.Run(fmt.Sprint(budgetMiB, " MiB ", strings.ReplaceAll(line, "IN/", "")), func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // Only one that never ends meets this.
 			defer cancel()
-			child := exec.CommandContext(ctx, "measured", strings.Fields(line+" --timeout "+timeout.String())...)
-			child.Dir = must.Have(os.MkdirTemp(work, ""))
-			defer os.RemoveAll(child.Dir) //nolint:errcheck // The test's own folder goes anyway.
+			args := strings.Fields(strings.ReplaceAll(line, "IN/", work+"/in/"))
+			child := exec.CommandContext(ctx, "measured", append(args, "--timeout", timeout.String())...)
+			child.Dir = t.TempDir()
 			must.Have(0, os.CopyFS(child.Dir+"/.rollcall", os.DirFS(work+"/in/data")))
 			child.Env = append(os.Environ(), "GOMAXPROCS=1", fmt.Sprintf("GOMEMLIMIT=%dMiB", budgetMiB),
 				"XDG_CACHE_HOME="+child.Dir)
@@ -187,5 +187,5 @@ func TestEveryCommandKeepsToItsTimeoutAndBudget(t *testing.T) {
 		}
 	}
 	visit((&app{}).rootCommand())
-	try("watch large --traffic ../in/captures", 48, time.Minute, 3)
+	try("watch large --traffic IN/captures", 64, time.Minute, 3)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/service"
 )
@@ -60,9 +61,11 @@ func (s *searches) start(key string, find finder) {
 		defer stop()
 		var result any
 		err := parallel.Catch(func() error {
-			return service.Cancellable(ctx, s.svc, func(ctx context.Context, svc service.Service) (err error) {
-				result, err = find(ctx, svc, show)
-				return err
+			return memory.Confine(ctx, memory.Task{Doing: "searching", Fix: "ask for less"}, func(ctx context.Context) error {
+				return service.Cancellable(ctx, s.svc, func(ctx context.Context, svc service.Service) (err error) {
+					result, err = find(ctx, svc, show)
+					return err
+				})
 			})
 		})
 		if ctx.Err() != nil {

@@ -24,6 +24,9 @@ func Allocate(ctx context.Context, bytes int64, allocate func()) error {
 		defer g.expected.Add(-bytes)
 		// The collector lets garbage fill the budget, and makes room only afterwards. An eighth more does no harm.
 		for g.expected.Add(bytes); g.allocated()+g.expected.Load() > g.Budget()/8*9 && g.over(true); {
+			if !g.hasWork() { // This has outlived its request, so nobody would end the wait.
+				break
+			}
 			select {
 			case <-ctx.Done():
 				return ctx.Err()

@@ -81,7 +81,7 @@ func Serve(ctx context.Context, work func(context.Context) error) error {
 		}
 	}()
 	ctx = context.WithValue(ctx, requestKey{}, r)
-	err := confine(ctx, liveHeap(false)+max(Budget()/4, ownBytes), work)
+	err := confine(ctx, max(Budget(), liveHeap(false)+max(Budget()/4, ownBytes)), work)
 	if isUnworded(err) {
 		return invite(err)
 	}

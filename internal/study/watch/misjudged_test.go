@@ -91,6 +91,18 @@ func TestOneBadCaptureHidesNoOther(t *testing.T) {
 	}
 }
 
+func TestAnUnreadableSubfolderHidesNoCapture(t *testing.T) {
+	f := watchingTraffic(t)
+	f.capture("sound", switchAt, hour, map[string]int64{bank: 60})
+	root := must.Have(os.OpenRoot(f.Traffic.Path))
+	defer root.Close()
+	// No path reaches so deep, whoever the user is.
+	must.Have(f, root.MkdirAll(strings.Repeat(strings.Repeat("a", 200)+"/", 25), 0o700))
+	if round, err := f.Look(t.Context()); err == nil || round == nil || round.OK || !round.Looks[0].Unsure {
+		t.Errorf("got %+v and %v", round, err)
+	}
+}
+
 func TestACacheJumpsWithItsClientsUsers(t *testing.T) {
 	f := fixtureOf(t, "id,owner,users,upstream\n127.0.2.20,Provider,0,\nmiddle,Bank,50,127.0.2.20\nclient,Bank,900,middle\n",
 		netip.IPv6Loopback())
