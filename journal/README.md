@@ -130,6 +130,7 @@ Read these ten first:
 | [cost-of-a-fault](cost-of-a-fault.md) | How little a lost worker or coordinator can cost |
 | [results-on-the-workers](results-on-the-workers.md) | How finished work outlives a coordinator |
 | [abandoned-runs](abandoned-runs.md) | What becomes of runs that nobody awaits, or that do not fit |
+| [confinement](confinement.md) | How every command and route is held to the budget |
 | [memory-budget](memory-budget.md) | How caches and runs share a node's memory |
 | [sweeps](sweeps.md) | How a sweep's rehearsals share the workers |
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |

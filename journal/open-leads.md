@@ -76,7 +76,6 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
 - [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states.
 - A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation.
-- A `watch` that keeps running has no guard of memory: it took 543 MiB on a budget of 64. One unreadable subfolder may drop all its captures.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 
 **The size of the source**

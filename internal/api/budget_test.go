@@ -269,7 +269,7 @@ func TestASweepIsRefusedForGoodOnlyIfItIsAlone(t *testing.T) {
 }
 
 func TestADryRunComparesOnlyTheGroupsThatDiffer(t *testing.T) {
-	testsize.Long(t)
+	testsize.Timed(t)
 	if !inOwnProcess(t) {
 		return
 	}
@@ -279,10 +279,10 @@ func TestADryRunComparesOnlyTheGroupsThatDiffer(t *testing.T) {
 	}
 	groups, request := groupsOf(20_000, 1), rehearsal("r")
 	request.Through, request.Population = "baseline", upload(groups)
-	must.Have(cluster.Rehearse(ctx, request))
-	cluster.Follow(t)
 	one, all := upload(bytes.Replace(groups, []byte("o7,"), []byte("p7,"), 1)), upload(groupsOf(20_000, 2))
 	debug.SetMemoryLimit(96 << 20)
+	must.Have(cluster.Rehearse(ctx, request))
+	cluster.Follow(t)
 	preview, err := cluster.TryAmend(ctx, service.AmendRequest{Run: "r", Population: one})
 	if err != nil || preview.Values.Count != 1 || preview.Values.First[0].Path != "groups.as7.owner" {
 		t.Errorf("got %+v and %v", preview.Values, err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -62,12 +63,12 @@ var largeInputs = map[string][]string{
 	"lab device":      {"IN/pipe --anchor"},
 	"lab storm":       {"IN/plan.yaml --population IN/pipe --programs IN/programs"},
 	"status":          {""},
-	"cluster init":    {"site --replica 127.0.0.1:1 --coordinator 127.0.0.1:2"},
+	"cluster init":    {"site --replica DOOR1 --coordinator DOOR2"},
 	"cluster issue":   {".rollcall ann"},
 	"cluster add":     {".rollcall coordinator"},
 	"cluster remove":  {".rollcall replica-1"},
-	"cluster move":    {"IN/site replica-1 127.0.0.1:3"},
-	"cluster revoke":  {".rollcall coordinator-1"},
+	"cluster move":    {"IN/site replica-1 DOOR3"},
+	"cluster revoke":  {".rollcall bob"},
 	"cluster rotate":  {".rollcall"},
 	"cluster recover": {".rollcall"},
 	// These only serve. The test of the routes covers a node's requests.
@@ -125,7 +126,7 @@ func writeLargeInputs(t *testing.T, in string) {
 		t.Fatalf("the rehearsal should be no go: %s", &stderr)
 	}
 	rollcall(t, "journal", "large", "--export", in+"/large.json", data)
-	rollcall(t, "cluster", "init", in+"/site", "--replica", "127.0.0.1:1", "--coordinator", "127.0.0.1:2")
+	rollcall(t, "cluster", "issue", in+"/data", "bob")
 	rollcall(t, "backup", in+"/large.backup", data)
 }
 
@@ -143,12 +144,19 @@ func TestEveryCommandKeepsToItsTimeoutAndBudget(t *testing.T) {
 	testsize.Timed(t)
 	work := t.TempDir()
 	writeLargeInputs(t, work+"/in")
+	door := func() string { // It takes calls, and answers none.
+		listener := must.Have(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener.Addr().String()
+	}
+	names := strings.NewReplacer("IN/", work+"/in/", "DOOR1", door(), "DOOR2", door(), "DOOR3", door())
+	rollcall(t, strings.Fields(names.Replace("cluster init IN/site --replica DOOR1 --coordinator DOOR2"))...)
 	try := func(line string, budgetMiB int, timeout time.Duration, codes ...int) {
 		t.Run(fmt.Sprint(budgetMiB, " MiB ", strings.ReplaceAll(line, "IN/", "")), func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // Only one that never ends meets this.
 			defer cancel()
-			args := strings.Fields(strings.ReplaceAll(line, "IN/", work+"/in/"))
+			args := strings.Fields(names.Replace(line))
 			child := exec.CommandContext(ctx, "measured", append(args, "--timeout", timeout.String())...)
 			child.Dir = t.TempDir()
 			must.Have(0, os.CopyFS(child.Dir+"/.rollcall", os.DirFS(work+"/in/data")))

@@ -26,6 +26,8 @@ const (
 	longestRequest = 5 * time.Minute
 	// storyPatience is how many times Config.Patience the replay of one resolver may take.
 	storyPatience = 3
+	// ownerBytes is about what a ranking or a diff holds for each. Weighing it as JSON would take far more.
+	ownerBytes = 1 << 10
 )
 
 // pages answers the console's requests.
@@ -44,8 +46,8 @@ type pages struct {
 func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 	return &pages{
 		cfg, keepReads(svc), memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
-		memo.NewShared[rankingKey](4, memo.AsJSON[*analysis.Owners]),
-		memo.NewShared[diffKey](4, memo.AsJSON[*analysis.Diff]),
+		memo.NewShared[rankingKey](4, func(o *analysis.Owners) int { return (1 + len(o.Owners)) * ownerBytes }),
+		memo.NewShared[diffKey](4, func(d *analysis.Diff) int { return (1 + len(d.Owners)) * ownerBytes }),
 		memo.New[string, sweep.Rehearsal](2 * sweep.MaxRehearsals),
 		memo.New[string, *replay](4),
 		&searches{lifetime: ctx, svc: svc, byKey: map[string]*search{}},

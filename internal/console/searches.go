@@ -61,7 +61,8 @@ func (s *searches) start(key string, find finder) {
 		defer stop()
 		var result any
 		err := parallel.Catch(func() error {
-			return memory.Confine(ctx, memory.Task{Doing: "searching", Fix: "ask for less"}, func(ctx context.Context) error {
+			task := memory.Task{Doing: "searching", Fix: "ask for less"}
+			return memory.Confine(ctx, task, func(ctx context.Context) error {
 				return service.Cancellable(ctx, s.svc, func(ctx context.Context, svc service.Service) (err error) {
 					result, err = find(ctx, svc, show)
 					return err

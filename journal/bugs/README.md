@@ -104,6 +104,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [coast-to-the-start-passed-a-date](coast-to-the-start-passed-a-date.md) | Coasting to a mend at the plan's start passed over a date |
 | [coloured-line-lost-its-key](coloured-line-lost-its-key.md) | A line with a colour code lost its key in silence |
 | [command-began-a-second-history](command-began-a-second-history.md) | A command began a second history |
+| [commands-and-routes-outside-the-guard](commands-and-routes-outside-the-guard.md) | Commands and routes ran outside the budget and the timeout |
 | [commands-outlived-their-timeout](commands-outlived-their-timeout.md) | Two commands outlived their timeout |
 | [connections-were-only-a-rate](connections-were-only-a-rate.md) | A site's connections were only a rate |
 | [coordinator-paused-after-an-outage](coordinator-paused-after-an-outage.md) | A coordinator paused after an outage, or could panic |
@@ -765,6 +766,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [unreachable-private-root-validated](unreachable-private-root-validated.md) | A host that cannot reach a private root validated |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
 | [unread-settings-passed-for-healthy](unread-settings-passed-for-healthy.md) | Settings and files that were not read passed for healthy |
+| [unreadable-subfolder-dropped-all-captures](unreadable-subfolder-dropped-all-captures.md) | One unreadable subfolder made `watch` drop all its captures |
 | [untimed-doubt-fell-short](untimed-doubt-fell-short.md) | The doubt of a timer did not reach all whom it could fail |
 | [untimed-fetch-validated](untimed-fetch-validated.md) | A resolver validated by a timer that the real program does not keep |
 | [up-outgrew-its-budget](up-outgrew-its-budget.md) | The nodes of `up` got more than its budget |
