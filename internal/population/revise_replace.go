@@ -32,6 +32,9 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 	if same {
 		return &Population{Manifest: r.manifest, Chunks: store.Chunks{}, kept: r.chunks}, nil
 	}
+	if err == nil {
+		err = r.checkNewcomers(ctx, next)
+	}
 	kept := map[string]facts.Set{}
 	if err == nil && len(echoes) > 0 {
 		next, kept, err = next.regather(ctx, func(i int, visit visitor) error {

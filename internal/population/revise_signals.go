@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -17,112 +17,31 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// An addressBook lists, in order, the ids that a source's plain name is not enough to find.
-type addressBook struct {
-	bySource map[string][]string
-	byPrefix map[netip.Prefix][]string
-	// newcomers has the first row of each id that an update adds, other than by a signal.
-	newcomers map[string]inventory.Row
-	// within has the roster's addresses in each prefix that may have missed their signals.
-	within map[netip.Prefix][]string
-}
-
-func (r *Roster) addressBook(ctx context.Context, newcomers map[string]inventory.Row) (addressBook, error) {
-	book := addressBook{map[string][]string{}, map[netip.Prefix][]string{}, newcomers, map[netip.Prefix][]string{}}
-	var mutex sync.Mutex
-	add := func(id string) {
-		source, prefix := PlainID(id), PrefixIn(id)
-		if source == id && !prefix.IsValid() {
-			return
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		if source != id {
-			book.bySource[source] = append(book.bySource[source], id)
-		}
-		if prefix.IsValid() {
-			book.byPrefix[prefix] = append(book.byPrefix[prefix], id)
-		}
-	}
-	for id := range newcomers {
-		add(id)
-	}
-	for prefix := range book.byPrefix {
-		book.within[prefix] = nil
-	}
-	err := r.eachID(ctx, func(id []byte) { add(string(id)) })
-	sortEach(book.bySource)
-	sortEach(book.byPrefix)
-	return book, cmp.Or(err, book.findWithin(ctx, r))
-}
-
-func sortEach[K comparable](lists map[K][]string) {
-	for _, ids := range lists {
-		slices.Sort(ids)
-	}
-}
-
-// findWithin fills in the prefixes that within has.
-func (b addressBook) findWithin(ctx context.Context, r *Roster) error {
-	if len(b.within) == 0 {
-		return nil
-	}
-	defer sortEach(b.within)
-	var mutex sync.Mutex
-	return r.eachID(ctx, func(id []byte) {
-		if address, err := netip.ParseAddr(PlainID(string(id))); err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if ids, isWanted := b.within[PrefixOf(address)]; isWanted {
-				b.within[PrefixOf(address)] = append(ids, string(id))
-			}
-		}
-	})
-}
-
-// rowsOf returns the ids of all the resolvers that an id's source is.
-func (b addressBook) rowsOf(known *finder, id string) ([]string, error) {
-	source := PlainID(id)
-	_, found, err := known.find(source)
-	if _, isNew := b.newcomers[source]; found || isNew {
-		return append([]string{source}, b.bySource[source]...), err
-	}
-	return b.bySource[source], err
-}
-
-// around returns the ids of the prefix within which an id's address lies.
-func (b addressBook) around(id string) []string {
-	if len(b.byPrefix) == 0 {
-		return nil
-	}
-	address, err := netip.ParseAddr(PlainID(id))
-	if err != nil {
-		return nil
-	}
-	return b.byPrefix[PrefixOf(address)]
-}
-
-// areOne reports whether some ids are all spellings of one.
-func areOne(ids []string) bool {
-	return !slices.ContainsFunc(ids, func(id string) bool { return NameOf(id) != NameOf(ids[0]) })
-}
-
 // A signalMatcher hands signals to the resolvers that their source may be.
 type signalMatcher struct {
 	*reviser
 	addressBook
-	known   finder
-	records recordReader
-	copies  []inventory.Row
+	known finder
+	// networks reads the prefixes, since their addresses come later in the order of ids.
+	records, networks recordReader
+	copies            []inventory.Row
 }
 
-// matchSignals hands each dated signal to all the resolvers of its source, or else to its prefix. A new resolver
-// gets those that its source already has. If a signal may be another's, only its bad news counts.
-func (v *reviser) matchSignals(ctx context.Context) (err error) {
+func (v *reviser) matcher(ctx context.Context, newcomers map[string]inventory.Row) (*signalMatcher, error) {
+	book, err := v.from.addressBook(ctx, newcomers)
+	return &signalMatcher{
+		reviser: v, addressBook: book, known: finder{roster: v.from, listed: true},
+		records: recordReader{roster: v.from}, networks: recordReader{roster: v.from},
+	}, err
+}
+
+// matchSignals hands each dated signal to all the resolvers of its source, and to its prefix unless more is known of
+// those than signals. A new resolver gets the ones that it has missed. If a signal may be another's, only its bad news
+// counts.
+func (v *reviser) matchSignals(ctx context.Context) error {
 	if v.carried != nil {
 		return nil
 	}
-	m := &signalMatcher{reviser: v, known: finder{roster: v.from, listed: true}, records: recordReader{roster: v.from}}
 	newcomers, err := v.findNewcomers(ctx)
 	if err != nil {
 		return err
@@ -131,19 +50,12 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 	if !hasSignals && len(newcomers) == 0 {
 		return nil
 	}
-	m.addressBook, err = v.from.addressBook(ctx, newcomers)
+	m, err := v.matcher(ctx, newcomers)
 	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 && !slices.ContainsFunc(v.news, isRespelt) {
 		return err
 	}
-	for _, id := range slices.Sorted(maps.Keys(newcomers)) {
-		missed, err := m.missedBy(id)
-		if err != nil {
-			return err
-		}
-		m.copy(new(newcomers[id]), id, missed)
-		if err := m.share(id); err != nil {
-			return err
-		}
+	if err := m.welcome(); err != nil {
+		return err
 	}
 	for i := range v.news {
 		if r := &v.news[i]; r.HasDatedSignal() {
@@ -154,14 +66,63 @@ func (v *reviser) matchSignals(ctx context.Context) (err error) {
 	}
 	if v.adding && len(m.copies) > 0 {
 		r := m.copies[0]
-		return fault.BadInputf("%s shares its source's signals with another row", input.Quote(r.ID)).
-			At(v.files[r.File], int(r.Line)).WithFix("send this file with --update")
+		return sharesSignals(r.ID).At(v.files[r.File], int(r.Line)).WithFix("send this file with --update")
 	}
 	v.news = append(v.news, m.copies...)
 	if !slices.IsSortedFunc(v.news, inventory.Compare) {
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
-	return m.records.err
+	return cmp.Or(m.records.err, m.networks.err)
+}
+
+func sharesSignals(id string) *fault.Error {
+	return fault.BadInputf("%s shares its source's signals with another row", input.Quote(id))
+}
+
+// welcome gives the newcomers the signals that they have missed, and makes those of their neighbours shared ones.
+func (m *signalMatcher) welcome() error {
+	for _, id := range slices.Sorted(maps.Keys(m.newcomers)) {
+		missed, err := m.missedBy(id)
+		if err != nil {
+			return err
+		}
+		m.copy(new(m.newcomers[id]), id, missed)
+		if err := m.share(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNewcomers refuses a whole new population if a resolver that it adds would need signals that this one has.
+func (r *Roster) checkNewcomers(ctx context.Context, next *Roster) error {
+	var mutex sync.Mutex
+	newcomers := map[string]inventory.Row{}
+	err := parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
+		ours := excerpt{roster: r}
+		return next.eachRecord(span{i, i + 1}, func(id string, record facts.Record) error {
+			known, err := ours.record(id)
+			if !known.Exists() && !record.IsOnlySignals() {
+				row := copyOf(strings.Clone(id), record, 0)
+				row.File = 1 // A row of no file is a retraction.
+				mutex.Lock()
+				defer mutex.Unlock()
+				newcomers[row.ID] = row
+			}
+			return err
+		})
+	})
+	if err != nil || len(newcomers) == 0 {
+		return err
+	}
+	m, err := (&reviser{from: r}).matcher(ctx, newcomers)
+	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 {
+		return err
+	}
+	if err := m.welcome(); err != nil || len(m.copies) == 0 {
+		return err
+	}
+	return sharesSignals(m.copies[0].ID).WithFix("add the new rows with --update first")
 }
 
 // findNewcomers returns the first row of each id that the update adds, other than by a signal.
@@ -200,16 +161,22 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	if err != nil {
 		return err
 	}
-	sender := NameOf(r.ID)
+	sender, prefixes := NameOf(r.ID), m.around(r.ID)
 	if r.IsDatedSignal() {
-		err = m.address(r, ids, m.around(r.ID))
+		err = m.address(r, ids, prefixes)
 	}
-	if len(ids) == 0 || len(ids) == 1 && ids[0] == r.ID {
+	if slices.Contains(prefixes, r.ID) || len(prefixes) > 0 && !m.retracts(r) && !m.areStrangers(ids) {
+		prefixes = nil
+	}
+	if len(prefixes) == 0 && (len(ids) == 0 || len(ids) == 1 && ids[0] == r.ID) {
 		return err
 	}
 	var given facts.Row
 	r.Fill(&given)
 	signals, isOne := m.from.world.Signals(facts.Record{Registered: &given}), areOne(ids)
+	for _, id := range prefixes {
+		m.copy(r, id, m.from.world.Against(m.recordIn(&m.networks, id), signals))
+	}
 	for _, id := range ids {
 		isOwn := isOne || sender.label != "" && NameOf(id) == sender
 		switch {
@@ -217,7 +184,7 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 		case isOwn:
 			m.copy(r, id, signals)
 		default:
-			m.copy(r, id, m.from.world.Against(m.recordOf(id), signals))
+			m.copy(r, id, m.from.world.Against(m.recordIn(&m.records, id), signals))
 			if id == r.ID {
 				given.Row[value.Anchors], given.Row[value.Learned] = "", ""
 				given.Row[value.SeenBefore] = ""
@@ -228,21 +195,39 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	return err
 }
 
-// missedBy returns the signals of the other rows of a source, and for a prefix those of the strangers in it.
+// areStrangers reports whether nothing but signals has spoken of some rows.
+func (m *signalMatcher) areStrangers(ids []string) bool {
+	return !slices.ContainsFunc(ids, func(id string) bool { return !m.recordIn(&m.records, id).IsOnlySignals() })
+}
+
+// missedBy returns the signals of the other rows of a source, for a prefix those of the strangers in it, and for a
+// newcomer those of its prefix, which does not say who sent them.
 func (m *signalMatcher) missedBy(id string) (missed facts.Set, _ error) {
 	ids, err := m.rowsOf(&m.known, id)
-	strangers := slices.DeleteFunc(slices.Clone(m.within[PrefixIn(id)]), func(id string) bool {
-		return !m.records.record(id).IsOnlySignals()
-	})
-	for _, other := range slices.Concat(ids, strangers) {
+	world := m.from.world
+	for _, other := range ids {
 		if other != id {
-			missed = append(missed, m.from.world.Signals(m.records.record(other))...)
+			missed = append(missed, world.Signals(m.records.record(other))...)
 		}
 	}
-	if len(missed) > 0 && (len(strangers) > 0 || !areOne(ids)) {
-		missed = m.from.world.Against(m.recordOf(id), missed)
+	own := len(missed)
+	if !areOne(ids) {
+		own = 0
 	}
-	return missed, cmp.Or(err, m.records.err)
+	for _, other := range m.within[PrefixIn(id)] {
+		if record := m.records.record(other); record.IsOnlySignals() {
+			missed = append(missed, world.Signals(record)...)
+		}
+	}
+	if _, isNew := m.newcomers[id]; isNew {
+		for _, prefix := range m.around(id) {
+			missed = append(missed, world.Signals(m.networks.record(prefix))...)
+		}
+	}
+	if len(missed) > own {
+		missed = append(missed[:own], world.Against(m.recordIn(&m.records, id), missed[own:])...)
+	}
+	return missed, cmp.Or(err, m.records.err, m.networks.err)
 }
 
 // share leaves a resolver only the bad news of its signals, once a newcomer shows that they may be another's.
@@ -278,7 +263,7 @@ func (m *signalMatcher) share(newcomer string) error {
 // reweighSignals takes from a resolver's shared signals the keys that its other facts no longer show it to have had.
 func (v *reviser) reweighSignals(known facts.Record, record *facts.Record, entry *store.Entry) error {
 	world := v.from.world
-	if v.carried != nil || !known.Exists() || !world.MayUndercutSignals(*record, entry.Facts, entry.Whole) {
+	if v.carried != nil || !known.Exists() || !facts.MayUndercutSignals(*record, entry.Facts, entry.Whole) {
 		return nil
 	}
 	book, err := v.book()
@@ -292,14 +277,14 @@ func (v *reviser) reweighSignals(known facts.Record, record *facts.Record, entry
 	return err
 }
 
-// recordOf also has one for a newcomer.
-func (m *signalMatcher) recordOf(id string) facts.Record {
+// recordIn also has one for a newcomer.
+func (m *signalMatcher) recordIn(reader *recordReader, id string) facts.Record {
 	if r, isNew := m.newcomers[id]; isNew {
 		record := facts.Record{Registered: new(facts.Row)}
 		r.Fill(record.Registered)
 		return record
 	}
-	return m.records.record(id)
+	return reader.record(id)
 }
 
 // copy adds rows with some signals, as if they stood where another does, but after a newcomer's own.
@@ -340,28 +325,26 @@ func (m *signalMatcher) address(r *inventory.Row, own, prefixes []string) error 
 	return nil
 }
 
-// WithSharedSignals gives the rows of one source each other's signals, which an earlier release may have kept apart.
-// It returns the roster itself if that changes nothing.
+// WithSharedSignals gives the rows of one source, and prefixes, the signals that an earlier release may have kept from
+// them. It returns the roster itself if that changes nothing.
 func (r *Roster) WithSharedSignals(ctx context.Context) (*Roster, error) {
-	book, err := r.addressBook(ctx, nil)
-	if err != nil || len(book.bySource) == 0 {
-		return r, err
-	}
-	m := &signalMatcher{
-		reviser: &reviser{from: r, carried: map[string]facts.Set{}}, addressBook: book,
-		known: finder{roster: r, listed: true}, records: recordReader{roster: r},
-	}
-	var ids []string
-	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
-		rows, rowsErr := book.rowsOf(&m.known, source)
-		ids, err = append(ids, rows...), cmp.Or(err, rowsErr)
-		if prefix := PrefixIn(source); prefix.IsValid() {
-			book.within[prefix] = nil
-		}
-	}
-	if err := cmp.Or(err, book.findWithin(ctx, r)); err != nil {
+	m, err := (&reviser{from: r, carried: map[string]facts.Set{}}).matcher(ctx, nil)
+	if err != nil {
 		return nil, err
 	}
+	var ids []string
+	for _, source := range slices.Sorted(maps.Keys(m.bySource)) {
+		rows, rowsErr := m.rowsOf(&m.known, source)
+		ids, err = append(ids, rows...), cmp.Or(err, rowsErr)
+	}
+	for prefix, rows := range m.byPrefix {
+		ids, m.within[prefix] = append(ids, rows...), nil
+	}
+	if err := cmp.Or(err, m.findWithin(ctx, r)); err != nil {
+		return nil, err
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	for _, id := range ids {
 		missed, err := m.missedBy(id)
 		if err != nil {

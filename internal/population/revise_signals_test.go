@@ -82,3 +82,54 @@ func TestASharedSignalGivesNoKeyThatTheLastLookLacks(t *testing.T) {
 	}
 	same(t, 2, len(outcomes))
 }
+
+func TestASharedSignalGivesBackNoKeyThatMayBeLost(t *testing.T) {
+	const seen = "id,anchors,learned,observed_at\n192.0.2.1:1,K1,K1 K2,50d\n192.0.2.1:2,,,"
+	for _, loss := range []string{"state\n192.0.2.1:1,lost", "installs\n192.0.2.1:1,at 55d anchors K1"} {
+		const good, bad = "|" + signalsHead + "K1 K2,60d", "|" + signalsHead + "K2,60d"
+		loss := "|id," + loss
+		for files, want := range map[string]string{loss + good: loss, good + loss: loss, bad + loss: loss + bad} {
+			checkMembers(t, files, membersOf(t, after(t, seen+files)), membersOf(t, after(t, seen+want)))
+		}
+		doubted := drawAll(after(t, seen+loss+bad))["192.0.2.1:1"]
+		same(t, []any{loss, int64(50 * 24 * 3600)}, []any{loss, doubted.Behaviours[0].ObservedAt})
+	}
+}
+
+// An address signals well, and later badly. Its prefix and its own row come at any time, or never.
+func TestABadSignalReachesThePrefixOrTheAddressInAnyOrder(t *testing.T) {
+	const prefix, address = "192.0.2.0/24", "192.0.2.1/unbound"
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 24))
+		signal := func(keysAndDay string) string {
+			return fmt.Sprintf("id,source,users,anchors,observed_at\n192.0.2.1,%s,%s",
+				[]string{"signal,", "signal,1", "traffic,1"}[random.IntN(3)], keysAndDay)
+		}
+		files, sender := []string{signal("K1 K2,50d"), signal("K1,90d"), "id,software\n" + prefix + ",bind"}, prefix
+		if seed%2 == 0 {
+			files, sender = append(files, "id,software\n"+address+",bind"), address
+		}
+		random.Shuffle(len(files), reflect.Swapper(files))
+		all := "id\nother|" + strings.Join(files, "|")
+		r := after(t, all)
+		if heard := drawAll(r)[sender]; heard.ObservedAt() != 90*24*3600 || trustsK2(r, sender) {
+			t.Errorf("case %d: %s has missed its signal after %q", seed, sender, all)
+		}
+	}
+}
+
+func TestANewPopulationMissesNoSignal(t *testing.T) {
+	for rows, want := range map[string]bool{
+		"192.0.2.1/b": true, "192.0.2.1:53": true, "198.51.100.7": true, "192.0.2.2": false, "192.0.2.0/24": false,
+	} {
+		const first = "id\n192.0.2.1/a\n198.51.100.0/24\n"
+		was := after(t, first+"|"+signalsHead+"K1,90d\n198.51.100.7,signal,K1,90d")
+		_, err := was.Replace(t.Context(), nil, after(t, first+rows))
+		same(t, []any{rows, want}, []any{rows, err != nil && strings.Contains(err.Error(), "shares its source")})
+	}
+}
+
+func TestARegisteredSignalCannotMissItsPrefix(t *testing.T) {
+	_, err := combine("a.csv", "id\n192.0.2.0/24", "b.csv", signalsHead+"K1,90d")
+	same(t, true, err != nil && strings.Contains(err.Error(), "has signalled from"))
+}

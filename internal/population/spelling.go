@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -63,8 +64,8 @@ func (r *reader) joinGroups() error {
 
 func isRespelt(r inventory.Row) bool { return PlainID(r.ID) != r.ID }
 
-// checkSources refuses a signal's row if another file has its source under another id, which would not hear of it.
-// It also refuses a new id that cannot be read. The rows are sorted.
+// checkSources refuses a signal's row if another file has its source under another id, or its prefix, which would not
+// hear of it. It also refuses a new id that cannot be read. The rows are sorted.
 func (r *reader) checkSources(rows []inventory.Row) error {
 	respelt := make([][]*inventory.Row, (len(rows)+ShardSize-1)/ShardSize)
 	err := parallel.Try(len(respelt), func(shard int) error {
@@ -74,7 +75,7 @@ func (r *reader) checkSources(rows []inventory.Row) error {
 			if err != nil && r.files[row.File] != storedName {
 				return err.At(r.files[row.File], int(row.Line))
 			}
-			if source != row.ID {
+			if source != row.ID || PrefixIn(row.ID).IsValid() {
 				respelt[shard] = append(respelt[shard], row)
 			}
 		}
@@ -83,8 +84,17 @@ func (r *reader) checkSources(rows []inventory.Row) error {
 	if err != nil || len(r.files) == 1 {
 		return err
 	}
-	bySource := map[string][]*inventory.Row{}
-	for _, row := range slices.Concat(respelt...) {
+	return r.checkHeard(rows, slices.Concat(respelt...))
+}
+
+// checkHeard takes all rows, and those that are prefixes or not in their plain form.
+func (r *reader) checkHeard(rows []inventory.Row, respelt []*inventory.Row) error {
+	unheard := func(a, b *inventory.Row, are string) error {
+		return fault.BadInputf("%s %s %s", input.Quote(a.ID), are, input.Quote(b.ID)).At(r.files[a.File], int(a.Line)).
+			WithFix("register the resolvers first, and add the signals with `rollcall amend --update`")
+	}
+	bySource, byPrefix := map[string][]*inventory.Row{}, map[netip.Prefix]*inventory.Row{}
+	for _, row := range respelt {
 		source := PlainID(row.ID)
 		if plain := rowsWithin(rows, store.Range{From: source, To: source + "\x00"}); bySource[source] == nil {
 			for i := range plain {
@@ -93,12 +103,20 @@ func (r *reader) checkSources(rows []inventory.Row) error {
 		}
 		for _, other := range bySource[source] {
 			if other.File != row.File && (other.HasDatedSignal() || row.HasDatedSignal()) {
-				return fault.BadInputf("%s and %s are one source", input.Quote(row.ID), input.Quote(other.ID)).
-					At(r.files[row.File], int(row.Line)).
-					WithFix("register the resolvers first, and add the signals with `rollcall amend --update`")
+				return unheard(row, other, "is one source with")
 			}
 		}
 		bySource[source] = append(bySource[source], row)
+		if prefix := PrefixIn(row.ID); prefix.IsValid() {
+			byPrefix[prefix] = row
+		}
+	}
+	for i := 0; len(byPrefix) > 0 && i < len(rows); i++ {
+		if address, err := netip.ParseAddr(PlainID(rows[i].ID)); err == nil && rows[i].HasDatedSignal() {
+			if prefix := byPrefix[PrefixOf(address)]; prefix != nil && prefix.File != rows[i].File {
+				return unheard(&rows[i], prefix, "has signalled from")
+			}
+		}
 	}
 	return nil
 }

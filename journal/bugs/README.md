@@ -499,6 +499,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
+| [prefix-and-address-missed-each-others-signals](prefix-and-address-missed-each-others-signals.md) | A prefix and an address missed each other's signals |
 | [presumed-verdicts-showed-no-progress](presumed-verdicts-showed-no-progress.md) | Verdicts that began beside the play showed no progress |
 | [private-root-had-public-defaults](private-root-had-public-defaults.md) | Defaults that suit only the public root were taken for sound |
 | [private-root-was-opaque](private-root-was-opaque.md) | No host of a private root could be imported |
@@ -645,6 +646,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [setting-was-no-break](setting-was-no-break.md) | A setting that stopped the fetches was no break |
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
+| [shared-signal-gave-back-a-lost-key](shared-signal-gave-back-a-lost-key.md) | A shared signal gave back a lost key |
 | [shared-signal-was-dropped-or-helped](shared-signal-was-dropped-or-helped.md) | A signal that two rows share was dropped, or helped one of them |
 | [shown-step-crowded-out-a-broken-server](shown-step-crowded-out-a-broken-server.md) | Servers that showed the next step crowded out a broken one |
 | [sighting-before-a-break-passed-for-sure](sighting-before-a-break-passed-for-sure.md) | A sighting just before a break passed for a sure one |

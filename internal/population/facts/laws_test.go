@@ -294,7 +294,7 @@ func TestASignalIsRetractedFromThePrefixThatGotIt(t *testing.T) {
 			{{on("60d"), own, "-" + on("60d"), "-" + on("60d")}, {own}},
 			{{on("60d"), own, on("70d"), "-" + on("60d")}, {own, on("70d")}},
 			{{on("60d"), own, on("70d"), "-" + on("70d")}, {on("60d"), own}},
-			{{on("60d"), own, on("60d"), "-" + on("60d")}, {on("60d"), own}},
+			{{on("60d"), own, on("60d"), "-" + on("60d")}, {own}}, // The repeat added no fact.
 		} {
 			got, want := written(t, after(t, registered, c[0]...)), written(t, after(t, registered, c[1]...))
 			if got != want {

@@ -22,9 +22,10 @@ func (r Record) IsOnlySignals() bool {
 		!slices.ContainsFunc(r.Facts, func(f Fact) bool { return f.Source != Signal && !f.isTimeless() })
 }
 
-// Against returns what counts against a resolver of some signals that another at its address may have sent. They give
-// it no key that it had not been seen with by then, and take away no stolen one. But one that follows RFC 5011 may
-// have learned the keys that come with a lack. Other bad news that comes with such a key leaves a doubt.
+// Against returns what counts against a resolver of some signals that another at its address may have sent. Good news
+// of a new key does not. They give it no key that it had not been seen with by then, and take away no stolen one. But
+// one that follows RFC 5011 may have learned the keys that come with a lack. Other bad news that comes with such a key
+// leaves a doubt, and so does any with a new key that the resolver may have lost.
 func (w *World) Against(record Record, signals Set) (heard Set) {
 	record.Facts = slices.DeleteFunc(slices.Clone(record.Facts), func(f Fact) bool { return f.isSignal() })
 	var row value.Row
@@ -32,11 +33,15 @@ func (w *World) Against(record Record, signals Set) (heard Set) {
 		row = w.Derive(record).Row
 	}
 	learns := row[value.Updates] == "" || row[value.Updates] == automatic
+	loses := mayLoseKeys(&row)
 	for _, f := range signals {
 		shown, _ := w.anchors(f.Value)
 		for _, days := range f.Dates.appendRuns(nil) {
 			for at := days.first; at <= days.last; at += day {
 				if held, counts := w.against(shown, w.seenBy(record, &row, at), at, learns); counts {
+					if loses && w.hasNewKey(held) {
+						held = 0
+					}
 					f.Value, f.Dates = w.asAnchors(w.orOther(held)), on(at)
 					heard = heard.With(f)
 				}
@@ -44,6 +49,12 @@ func (w *World) Against(record Record, signals Set) (heard Set) {
 		}
 	}
 	return heard
+}
+
+// mayLoseKeys reports whether a resolver may lack a key that it has once been seen with.
+func mayLoseKeys(row *value.Row) bool {
+	return mayBe(row[value.State], lost) || mayBe(row[value.State], readOnly) ||
+		given(row[value.ReadOnlyFrom])+given(row[value.Installs])+row[value.Candidates]+row[value.SettingsBefore] != ""
 }
 
 // seenBy returns the keys that a record, which gives a row, showed before a date.
@@ -63,17 +74,19 @@ func (w *World) seenBy(record Record, row *value.Row, at int64) keyset.Keys {
 // against returns the keys with which one day's signal counts, if it does. With none, it is a doubt.
 func (w *World) against(held, own keyset.Keys, at int64, learns bool) (_ keyset.Keys, counts bool) {
 	stolen := held & w.plan.Stolen
+	lacks, verifies := w.newerThan(held, at) != 0, w.verifies(held, at)
+	isSeen := w.ofPlan(held)&^own == 0
 	switch {
-	case w.ofPlan(held)&^own == 0:
-	case w.newerThan(held, at) != 0:
+	case !lacks && verifies && (stolen == 0 || w.verifies(stolen, at)):
+		if !isSeen || w.hasNewKey(held) {
+			return 0, false
+		}
+	case isSeen:
+	case lacks:
 		if !learns {
 			held &= own
 		}
-	case !w.verifies(held, at):
-		held = 0
-	case stolen == 0 || w.verifies(stolen, at):
-		return 0, false
-	case learns:
+	case !verifies || learns:
 		held = 0
 	default:
 		held = held&own | stolen
@@ -99,19 +112,11 @@ func (w *World) SignalRows(signals Set) (rows []value.Row) {
 	return rows
 }
 
-// MayUndercutSignals reports whether a change can have taken a key from what a resolver was seen with before one of its
-// signals. added has the new facts, unless any was retracted.
-func (w *World) MayUndercutSignals(is Record, added Set, retracts bool) bool {
-	return slices.ContainsFunc(is.Facts, func(signal Fact) bool {
-		undercuts := func(by Fact) bool {
-			if !by.isLook() || by.isSignal() || by.isDated() && by.Dates.upTo(signal.Dates.Last()) == "" {
-				return false
-			}
-			shown, _ := w.anchors(signal.Value)
-			return w.ofPlan(shown)&^w.newLook(event{}, by.Value, by.With).trusted != 0
-		}
-		return signal.isSignal() && !signal.Retracted && (retracts || slices.ContainsFunc(added, undercuts))
-	})
+// MayUndercutSignals reports whether a change can have taken a key from what a resolver had at one of its signals.
+// added has the new facts, unless any was retracted.
+func MayUndercutSignals(is Record, added Set, retracts bool) bool {
+	return slices.ContainsFunc(is.Facts, func(f Fact) bool { return f.isSignal() && !f.Retracted }) &&
+		(retracts || slices.ContainsFunc(added, func(f Fact) bool { return f.Source != Signal && !isLabel(f.Field) }))
 }
 
 // Reweighed returns the facts of a record whose address is shared, with its signals as they count after a change.
