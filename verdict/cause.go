@@ -1,5 +1,7 @@
 package verdict
 
+import "strings"
+
 // Cause says why a resolver fails, is at risk or is unknown.
 type Cause uint8
 
@@ -42,7 +44,7 @@ type description struct{ name, meaning, remedy string }
 var descriptions = [Causes]description{
 	NotComputed: {"not-computed", "Its result has not arrived.", "Wait for the report to complete."},
 	Opaque: {"opaque", "What is known of it, or of a cache that it depends on, leaves its verdict open.",
-		"Ask the maker how it updates its anchors, or test one with `rollcall lab device`."},
+		"`rollcall explain` says what would settle it, such as its files, a date or a test."},
 	Offline: {"offline", "It never ran in the phase.", "Check its anchors before it is switched on."},
 	LostState: {"lost-state", "A restart erased the keys it had learned or its hold-down timer.",
 		"Keep its anchor state on storage that survives a restart, or ship the new key in its image."},
@@ -112,6 +114,12 @@ func (c Cause) String() string { return descriptions[c].name }
 
 // Meaning says in one sentence what happened.
 func (c Cause) Meaning() string { return descriptions[c].meaning }
+
+// Possibility is Meaning for a resolver that is at risk, as it is if any one of its candidates is.
+func (c Cause) Possibility() string {
+	first, rest, _ := strings.Cut(c.Meaning(), " ")
+	return "It may be that " + strings.ToLower(first) + " " + rest
+}
 
 // Remedy says in one sentence what would prevent it.
 func (c Cause) Remedy() string { return descriptions[c].remedy }

@@ -126,11 +126,12 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 	}
 	s.line()
 	var rows [][]any
-	causes := map[string]float64{}
+	causes, failing := map[string]float64{}, map[string]int64{}
 	for i, owner := range shown {
 		cause := owner.Typical.Cause
 		if cause != "" {
 			causes[cause] += owner.UserDays
+			failing[cause] += owner.Typical.SecondsFailing
 		} else if owner.Typical.Trouble == analysis.AtRisk {
 			cause = "its signals"
 		}
@@ -161,7 +162,7 @@ func drawOwners(s *screen, result *analysis.Owners, shown []*analysis.Owner) {
 		s.textf("  Resolvers that fail behind a failing cache count for the cache's owner.")
 	}
 	drawUnknownOwners(s, result.Unknown)
-	drawRemedies(s, report.Ranked(causes))
+	drawRemedies(s, report.Ranked(causes), failing)
 }
 
 func statusCell(s analysis.Standing) any {

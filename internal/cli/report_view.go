@@ -171,14 +171,19 @@ func (v reportView) remedies(p report.Phase) {
 	for cause, resolvers := range p.Risks {
 		weight[cause] = max(weight[cause], resolvers)
 	}
-	drawRemedies(v.screen, report.Ranked(weight))
+	drawRemedies(v.screen, report.Ranked(weight), p.Causes)
 }
 
-func drawRemedies(s *screen, causes []string) {
+// drawRemedies also takes some measure of each cause's failures. A cause that has none is not certain.
+func drawRemedies(s *screen, causes []string, failing map[string]int64) {
 	var rows [][]any
 	for _, name := range causes {
 		cause := verdict.CauseNamed(name)
-		rows = append(rows, []any{name, cause.Meaning() + " " + cause.Remedy()})
+		meaning := cause.Meaning()
+		if failing[name] == 0 {
+			meaning = cause.Possibility()
+		}
+		rows = append(rows, []any{name, meaning + " " + cause.Remedy()})
 	}
 	if len(rows) > 0 {
 		s.heading("What would help")

@@ -87,7 +87,11 @@ func compactUsers(users int64) string {
 // Risks is the reasons why resolvers lack the next signing key.
 func (v *view) Risks() matrix {
 	risks := func(s step) map[string]int64 { return s.Risks }
-	return v.causeMatrix("warn", risks, risks)
+	m := v.causeMatrix("warn", risks, risks)
+	for i, row := range m.Rows {
+		m.Rows[i].Meaning = verdict.CauseNamed(row.Name).Possibility()
+	}
+	return m
 }
 
 // Unknowns is the reasons why resolvers have no verdict.

@@ -5,6 +5,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 
 | File | Bug |
 |---|---|
+| [a-back-out-used-what-it-undoes](a-back-out-used-what-it-undoes.md) | A back-out used evidence of what it undoes |
 | [a-caches-memory-of-bad-data-was-forgotten](a-caches-memory-of-bad-data-was-forgotten.md) | A cache's memory of a retired site's bad data did not reach its clients |
 | [a-copy-cleared-a-doubt-in-two-more-ways](a-copy-cleared-a-doubt-in-two-more-ways.md) | A copy cleared a doubt in two more ways |
 | [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
@@ -21,10 +22,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
 | [a-play-overtook-its-own-stop](a-play-overtook-its-own-stop.md) | A play overtook its own stop |
+| [a-preview-said-there-was-no-promise](a-preview-said-there-was-no-promise.md) | A preview said that there was no promise |
 | [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
 | [a-retired-sites-bad-data-was-forgotten](a-retired-sites-bad-data-was-forgotten.md) | Two more things outlasted a layout |
 | [a-samples-peak-was-marked-exact](a-samples-peak-was-marked-exact.md) | A sample's peak was marked exact |
 | [a-short-guess-hung-the-run](a-short-guess-hung-the-run.md) | A short guess hung the run |
+| [a-slip-hid-the-owners-remedy](a-slip-hid-the-owners-remedy.md) | A slip hid the owners' remedy |
 | [a-stand-in-seemed-stalled](a-stand-in-seemed-stalled.md) | A test's coordinator seemed to have stalled |
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [a-stopped-play-lost-its-order](a-stopped-play-lost-its-order.md) | A play that was being stopped lost its order |
@@ -40,6 +43,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [address-in-brackets-lost-its-signals](address-in-brackets-lost-its-signals.md) | An address in brackets lost its signals |
 | [addresses-were-merged-by-their-form](addresses-were-merged-by-their-form.md) | Addresses were merged by their form, and the server became a resolver |
 | [advice-does-not-save](advice-does-not-save.md) | A resolver still failed after "what would have saved it" |
+| [advice-took-a-doubt-for-a-fact](advice-took-a-doubt-for-a-fact.md) | Advice took a doubt for a fact |
 | [amended-forecast-blocked-its-step](amended-forecast-blocked-its-step.md) | Amending the branch that a dry run had left blocked the real step |
 | [amended-forecast-ended-every-replica](amended-forecast-ended-every-replica.md) | An amendment of a forecast's branch ended every replica for good |
 | [amended-no-go-exited-0](amended-no-go-exited-0.md) | A no-go exited 0 if it was amended at the end of the wait |

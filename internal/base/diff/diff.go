@@ -12,7 +12,7 @@ import (
 
 // A Value is one that differs. Was or Is is empty where a document lacks it.
 type Value struct {
-	// Path is as in "sites.north.share". A list's items go by their id or name.
+	// Path is as in "sites.north.share". A list's items go by their id or name, or else as in "mends.#2".
 	Path string `json:"path"`
 	Was  string `json:"was"`
 	Is   string `json:"is"`
@@ -23,7 +23,7 @@ func (v Value) String() string {
 }
 
 // Documents lists the differences in the documents' order. Of a list of unnamed records, such as outages, it gives
-// those that only one has.
+// each that only one has, by its place there.
 func Documents(before, after []byte) ([]Value, error) {
 	var was, is yaml.Node
 	if err := cmp.Or(yaml.Unmarshal(before, &was), yaml.Unmarshal(after, &is)); err != nil {
@@ -43,11 +43,11 @@ func between(path string, was, is *yaml.Node) (values []Value) {
 	oldNames, oldParts := parts(was)
 	newNames, newParts := parts(is)
 	if oldParts == nil || newParts == nil {
-		v := Value{path, beyond(was, is), beyond(is, was)}
-		if v.Was == v.Is { // Only the order may differ.
-			v.Was, v.Is = flow(was), flow(is)
+		values = unshared(path, was, is)
+		if len(values) == 0 && flow(was) != flow(is) {
+			values = []Value{{path, flow(was), flow(is)}}
 		}
-		return slices.DeleteFunc([]Value{v}, func(v Value) bool { return v.Was == v.Is })
+		return values
 	}
 	gone := func(name string) bool { return newParts[name] == nil }
 	known := func(name string) bool { return oldParts[name] != nil }
@@ -86,23 +86,45 @@ func parts(node *yaml.Node) (names []string, byName map[string]*yaml.Node) {
 	return names, byName
 }
 
-// beyond writes a value on one line. From a list of records it leaves out those that another value has too.
-func beyond(node, other *yaml.Node) string {
-	if node == nil || node.Kind != yaml.SequenceNode || other == nil {
-		return flow(node)
+// unshared returns the items in which two lists of records differ, if they also have some in common.
+func unshared(path string, was, is *yaml.Node) (values []Value) {
+	gone, come := beyond(was, is), beyond(is, was)
+	if !slices.Contains(gone, "") {
+		return nil
+	}
+	for i := range max(len(gone), len(come)) {
+		v := Value{Path: fmt.Sprintf("%s.#%d", path, i+1)}
+		if i < len(gone) {
+			v.Was = gone[i]
+		}
+		if i < len(come) {
+			v.Is = come[i]
+		}
+		if v.Was != v.Is {
+			values = append(values, v)
+		}
+	}
+	return values
+}
+
+// beyond writes each item of a list on one line, but leaves the records empty that another list has too.
+func beyond(node, other *yaml.Node) (items []string) {
+	if node == nil || other == nil || node.Kind != yaml.SequenceNode || other.Kind != yaml.SequenceNode {
+		return nil
 	}
 	shared := map[string]int{}
 	for _, item := range other.Content {
 		shared[flow(item)]++
 	}
-	own := slices.DeleteFunc(slices.Clone(node.Content), func(item *yaml.Node) bool {
-		shared[flow(item)]--
-		return item.Kind == yaml.MappingNode && shared[flow(item)] >= 0
-	})
-	if len(own) == 0 {
-		return ""
+	for _, item := range node.Content {
+		text := flow(item)
+		shared[text]--
+		if item.Kind == yaml.MappingNode && shared[text] >= 0 {
+			text = ""
+		}
+		items = append(items, text)
 	}
-	return flow(&yaml.Node{Kind: node.Kind, Content: own})
+	return items
 }
 
 func flow(node *yaml.Node) string {

@@ -16,7 +16,12 @@ func TestDocumentsDifferByTheirValues(t *testing.T) {
 		{"a: [x, y]", "a: [x]", "[a: [x, y] -> [x]]"},
 		{"a: [{id: p, at: 1}]", "a: [{id: q}, {id: p, at: 2}]", "[a.p.at: 1 -> 2 a.q: none -> {id: q}]"},
 		{"a: [{name: p}, {name: q}]", "a: [{name: q}, {name: p}]", "[a: p, q -> q, p]"},
-		{"a: [{at: 1}, {at: 2}, {at: 2}]", "a: [{at: 2}, {at: 3}]", "[a: [{at: 1}, {at: 2}] -> [{at: 3}]]"},
+		{"a: [{at: 1}, {at: 2}, {at: 2}]", "a: [{at: 2}, {at: 3}]",
+			"[a.#1: {at: 1} -> none a.#2: none -> {at: 3} a.#3: {at: 2} -> none]"},
+		{"a: [{at: 1}]", "a: [{at: 1}, {at: 2}]", "[a.#2: none -> {at: 2}]"},
+		{"a: [{at: 1}, {at: 2}]", "a: [{at: 1}]", "[a.#2: {at: 2} -> none]"},
+		{"a: [{at: 1}, {at: 2}]", "a: [{at: 1}, {at: 3}]", "[a.#2: {at: 2} -> {at: 3}]"},
+		{"a: [{at: 1}]", "a: [{at: 2}]", "[a: [{at: 1}] -> [{at: 2}]]"},
 		{"a: [{at: 1}, {at: 2}]", "a: [{at: 2}, {at: 1}]", "[a: [{at: 1}, {at: 2}] -> [{at: 2}, {at: 1}]]"},
 		{"a: {b: 1}", "a: 1", "[a: {b: 1} -> 1]"},
 	} {

@@ -49,22 +49,36 @@ func (s Setting) remedies(
 	}
 	for phase, r := range records {
 		switch {
-		case r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase):
-			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
-		case r.Cause == verdict.Opaque && s.World.Phases[phase].From < vetoed:
-			remedies = appendNew(remedies, "If an earlier row was wrong, retract it, or correct it with a row "+
-				"that has no date. Otherwise observe its keys, with the hour, before the next step.")
-		case r.Cause == verdict.Opaque && drawn.OpenPath && !drawn.Opaque:
-			remedies = appendNew(remedies, "Captures do not show whether it, or a cache above it, gets fragments. "+
-				"Ask the owner, and give fragments.")
-		case r.Cause == verdict.Opaque && drawn.Changing && !drawn.Opaque:
-			remedies = appendNew(remedies, "Its settings, or a cache's, changed on an unknown day. "+
-				"Ask the owner when, and give rows for that day and the day before, or observe its keys again.")
+		case r.Cause == verdict.Opaque:
+			remedies = appendNew(remedies, s.settle(drawn, phase, vetoed))
 		case r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last):
 			remedies = appendNew(remedies, r.Cause.Remedy())
 		}
 	}
 	return remedies
+}
+
+// settle says what would end the doubt about a resolver in a phase.
+func (s Setting) settle(drawn *population.Resolver, phase int, vetoed int64) string {
+	switch {
+	case s.awaitsObservation(drawn, phase):
+		return s.askForDate(&drawn.Behaviours[0])
+	case s.World.Phases[phase].From < vetoed:
+		return "If an earlier row was wrong, retract it, or correct it with a row " +
+			"that has no date. Otherwise observe its keys, with the hour, before the next step."
+	case drawn.Opaque:
+		return "Ask its owner for its files. If it is a closed device, ask the maker how it updates its anchors, " +
+			"or test one with `rollcall lab device`."
+	case drawn.OpenPath:
+		return "Captures do not show whether it, or a cache above it, gets fragments. " +
+			"Ask the owner, and give fragments."
+	case drawn.Changing:
+		return "Its settings, or a cache's, changed on an unknown day. " +
+			"Ask the owner when, and give rows for that day and the day before, or observe its keys again."
+	case len(drawn.Behaviours[0].Upstreams) > 0:
+		return "Settle first what is open about its caches. If nothing is, observe its own keys, with the hour."
+	}
+	return "Observe its keys, with the hour, before the next step."
 }
 
 // awaitsObservation reports whether nothing but a later observation can have put a resolver in doubt in a phase.

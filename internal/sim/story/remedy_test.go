@@ -99,7 +99,7 @@ func TestARiskLeadsWhereNoFailureLasts(t *testing.T) {
 		t.Errorf("the summary is %q", told.Summary)
 	}
 	if !slices.Contains(told.Remedies, verdict.StaleAnchor.Remedy()) ||
-		!slices.Contains(told.Remedies, verdict.Opaque.Remedy()) {
+		!strings.Contains(told.Remedies[len(told.Remedies)-1], "Ask its owner for its files") {
 		t.Errorf("the remedies are %q, want those for the risk and for the doubt", told.Remedies)
 	}
 }

@@ -74,16 +74,16 @@ func (s Setting) summarise(
 	var sentences []string
 	last := len(records) - 1
 	if phase, ok := leadingRisk(records); ok {
-		lacks := "does not trust"
+		lacks, why := "does not trust", records[phase].Risk.Meaning()
 		if drawn.HasCandidates() {
-			lacks = "may not trust"
+			lacks, why = "may not trust", records[phase].Risk.Possibility()
 		}
 		then := "it validates at the end of phase " + s.stepName(phase) + ", but"
 		if s.World.Phases[phase].To > unplayed {
 			then = "at the end of phase " + s.stepName(phase) + " it"
 		}
 		sentences = append(sentences, fmt.Sprintf("It is at risk: %s %s %s, which will sign next.",
-			then, lacks, s.keys(s.World.Phases[phase].NextSigners)), records[phase].Risk.Meaning())
+			then, lacks, s.keys(s.World.Phases[phase].NextSigners)), why)
 		troubled := slices.ContainsFunc(records, func(r verdict.Record) bool { return r.Verdict != verdict.Validates })
 		if !troubled && phase < last {
 			sentences = append(sentences, "It validates in every phase all the same.")

@@ -50,8 +50,8 @@ func (p *patient) specimen() specimen {
 	return specimen{p.ailment, string(s.AppendID(id[:0], i)), int32(s.Group(i)), s.Owner(i) != ""}
 }
 
-// A troubleKind is the resolvers with one cause whose time spent failing is within a factor of two.
-// One of each is enough to pick a typical resolver.
+// A troubleKind is the resolvers that fail of one cause, or else are at risk of it, and whose time spent failing is
+// within a factor of two. One of each is enough to pick a typical resolver.
 type troubleKind struct {
 	loss
 	magnitude int
@@ -77,7 +77,8 @@ func (a *account) addToKind(p *patient, lost loss, repeated bool) {
 	magnitude := bits.Len64(uint64(p.secondsFailing))
 	for i := range a.kinds {
 		kind := &a.kinds[i]
-		if kind.magnitude == magnitude && kind.repeated == repeated && kind.largest.cause == p.cause {
+		if kind.magnitude == magnitude && kind.repeated == repeated && kind.largest.cause == p.cause &&
+			kind.largest.fails() == p.fails() {
 			kind.merge(lost)
 			if lost.Users > kind.largestUsers {
 				kind.largest, kind.largestUsers = p.specimen(), lost.Users
@@ -109,7 +110,7 @@ func (r *ranking) owner(a *account) *Owner {
 		if at < 0 {
 			at = len(o.Causes)
 			o.Causes = append(o.Causes,
-				&OwnerCause{Cause: cause.String(), Meaning: cause.Meaning(), Remedy: cause.Remedy()})
+				&OwnerCause{Cause: cause.String(), Meaning: a.meaning(cause), Remedy: cause.Remedy()})
 		}
 		o.Causes[at].merge(kind.loss)
 		if cause == verdict.StolenKey && r.byExposure {
@@ -128,6 +129,23 @@ func (r *ranking) owner(a *account) *Owner {
 	o.Typical = r.finding(a.name, a.typical(o.Causes))
 	o.Causes = slices.DeleteFunc(o.Causes, func(c *OwnerCause) bool { return c.Cause == "" }) // Signals show none.
 	return o
+}
+
+// meaning states a cause as a fact only for the resolvers that are known to fail of it.
+func (a *account) meaning(cause verdict.Cause) string {
+	var fails, atRisk bool
+	for _, kind := range a.kinds {
+		if kind.largest.cause == cause {
+			fails, atRisk = fails || kind.largest.fails(), atRisk || kind.largest.trouble == AtRisk
+		}
+	}
+	switch {
+	case atRisk && fails:
+		return cause.Meaning() + " For those that are only at risk, that is not certain."
+	case atRisk:
+		return cause.Possibility()
+	}
+	return cause.Meaning()
 }
 
 func (r *ranking) finding(owner string, s *specimen) Finding {

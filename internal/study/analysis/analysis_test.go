@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/plan"
 )
 
 // open rehearses servicetest.Plan, which publishes K2 on day 10, switches on day 60, revokes on day
@@ -167,6 +168,42 @@ func TestABackOutCountsAllTheHarmThatFollowsIt(t *testing.T) {
 	}
 }
 
+func TestABackOutUsesNoEvidenceOfWhatItUndoes(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(servicetest.Plan)))
+	for _, c := range []struct {
+		performed            int
+		learned, seen, asked string
+		// want is the day of the back-out, or zero if it cannot be weighed.
+		want int64
+	}{
+		{3, "K1, K2", "79d", "", 80},
+		{3, "K2", "80d", "", 0},
+		{3, "K2", "90d", "", 0},
+		{2, "K1, K2", "70d", "65d", 0},
+		{2, "K1, K2", "70d", "70d", 70},
+		{2, "K1, K2", "85d", "", 85},
+	} {
+		svc, run := open(t, true, servicetest.Plan,
+			fmt.Sprintf("groups: [{name: isp, count: 1, learned: [%s], observed_at: %s}]", c.learned, c.seen))
+		for _, step := range p.Steps[:c.performed] {
+			request := service.StepRequest{Run: "r", Step: step.ID, Note: "done", PerformedAt: p.Time(step.At)}
+			if step.Irreversible() {
+				request.Reason, request.Approval = "it was done", svc.(servicetest.Eager).Compute(t, "r").Approval
+			}
+			run = must.Have(records.Open(t.Context(), svc, must.Have(svc.Step(t.Context(), request))))
+		}
+		query := analysis.BackOutQuery{Before: "revoke"}
+		if c.asked != "" {
+			query.At = new(must.Have(input.ParseTime(c.asked)))
+		}
+		b := must.Have(analysis.BackOuts(t.Context(), svc, run, query))[0]
+		weighed := b.Impossible == "" && b.At.Equal(p.Time(c.want*input.Day)) && b.Effect.Broken.Resolvers == 0
+		if weighed != (c.want != 0) || !weighed && !strings.Contains(b.Impossible, "evidence") {
+			t.Errorf("%+v gives %+v", c, b)
+		}
+	}
+}
+
 const clockWrongAtTheSwitch = "clock_offset: -400d, clock_set_after: 5m, restarts: [{at: 60d}]"
 
 func TestABriefFirstCauseIsNotBlamedForALongOne(t *testing.T) {
@@ -294,6 +331,26 @@ func TestALetterAsksOnlyForWhatAnOwnerCanDo(t *testing.T) {
 	text := string(must.Have(os.ReadFile(filepath.Join(dir, "1-b.txt"))))
 	if strings.Contains(text, "Switch later") || !strings.Contains(text, "Add the new key") {
 		t.Error(text)
+	}
+}
+
+func TestALetterStatesAsAFactOnlyWhatIsKnown(t *testing.T) {
+	const opaque = "updates: opaque, candidates: [{updates: automatic}, {updates: manual}]"
+	_, run := open(t, false, servicetest.Plan, `groups:
+  - {name: a, count: 1, users: 3, owner: sure, updates: manual}
+  - {name: b, count: 1, users: 2, owner: unsure, `+opaque+`}
+  - {name: c, count: 1, users: 900, owner: both, updates: manual}
+  - {name: d, count: 1, users: 1, owner: both, `+opaque+`}`)
+	ranking, dir := must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})), t.TempDir()
+	must.Have(0, (&analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: ranking.Owners}).Write(t.Context(), dir))
+	for file, want := range map[string]string{
+		"1-both.txt": "true false true", "2-sure.txt": "true false false", "3-unsure.txt": "false true true",
+	} {
+		text := string(must.Have(os.ReadFile(filepath.Join(dir, file))))
+		has := func(words string) bool { return strings.Contains(text, words) }
+		if fmt.Sprint(has("Its configured anchors"), has("It may be that"), has("send us its files")) != want {
+			t.Error(text)
+		}
 	}
 }
 

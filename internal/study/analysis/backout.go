@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -115,8 +116,15 @@ func tryBackOut(
 	ctx context.Context, svc service.Service, run *records.Run, at int64, query BackOutQuery,
 ) (BackOut, error) {
 	p := run.Job.Plan()
-	result := BackOut{At: p.Time(at)}
 	position := sort.Search(len(p.Steps), func(i int) bool { return p.Steps[i].At >= at })
+	observed, err := run.Job.Roster().LastObserved()
+	if err != nil {
+		return BackOut{}, err
+	}
+	if query.At == nil && run.Actual && position >= run.Saved { // The step may have slipped.
+		at = max(at, observed)
+	}
+	result := BackOut{At: p.Time(at)}
 	hold := plan.Step{ID: backOutStep, At: at}
 	for p.StepIndex(hold.ID) >= 0 {
 		hold.ID += "-again"
@@ -135,8 +143,8 @@ func tryBackOut(
 	if position < len(p.Steps) {
 		result.Before = p.Steps[position].ID
 	}
-	if impossible != "" {
-		result.Impossible = impossible
+	result.Impossible = cmp.Or(impossible, undoesEvidence(run, position, at, observed))
+	if result.Impossible != "" {
 		return result, nil
 	}
 	for _, step := range unsaved() {
@@ -158,8 +166,21 @@ func tryBackOut(
 	}
 	result.Signers, result.MeasuredAt = back.Sign, p.Time(at+after)
 	result.HoldRun, result.BackOutRun = held.Name, backedOut.Name
-	err := result.weigh(ctx, held, backedOut, query.Examples)
+	err = result.weigh(ctx, held, backedOut, query.Examples)
 	return result, err
+}
+
+// undoesEvidence says why no back-out can be weighed, if the run has evidence of the history that it would replace.
+// Both branches would take that for their own: a key that the real revocation took would be gone without one.
+func undoesEvidence(run *records.Run, position int, at, observed int64) string {
+	p := run.Job.Plan()
+	if position < run.Saved { // A date without an hour may mean a moment after that step.
+		at = min(at, p.Time(p.Steps[position].At).Truncate(24*time.Hour).Unix()-p.Start.Unix()-1)
+	}
+	if observed <= at {
+		return ""
+	}
+	return "the run has evidence of " + display.Time(p.Time(observed)) + ", from what an earlier back-out would undo"
 }
 
 // weigh compares the last phases of the two branches.

@@ -49,6 +49,8 @@ func (c *OwnerCause) ForOwner() string {
 		return "Add the new key by hand."
 	case verdict.Overload:
 		return "Spread out its restarts, and let it reach more than one site."
+	case verdict.Opaque, verdict.Timing, verdict.LoadNotPlayed:
+		return "Check its anchors, and send us its files."
 	case verdict.SignatureExpired, verdict.StaleZSK, verdict.BadSignatures:
 		return "Nothing: this is for us to fix."
 	default:

@@ -150,11 +150,7 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 		return nil, nil
 	}
 	for _, a := range assignments {
-		from := s.lastDay(c.plan, a.task)
-		fields := map[string]string{
-			"from": fmt.Sprintf("{uniform: [%s, %s]}",
-				input.FormatDate(from), input.FormatDate(from.Add(day-time.Second))),
-		}
+		fields := map[string]string{}
 		maps.Copy(fields, fixes[a.fix].fields)
 		if a.fix == addKeys {
 			var quoted []string
@@ -166,12 +162,29 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 		if a.fix == spreadRestarts {
 			fields["spread_restarts"] = input.FormatDuration(a.over)
 		}
-		m, err = m.WithPromise(a.owners, fields)
+		m, err = withOwnPromise(m, a, fields, s.lastDay(c.plan, a.task))
 		if err != nil {
 			return nil, err
 		}
 	}
 	return m, nil
+}
+
+// withOwnPromise adds a promise for some time of a day. A copy of one that an owner has made before would not count,
+// even if they have since put that off. So it begins a second later for as long as it would be one.
+func withOwnPromise(
+	m *population.Manifest, a assignment, fields map[string]string, from time.Time,
+) (*population.Manifest, error) {
+	for to := from.Add(day - time.Second); ; from = from.Add(time.Second) {
+		fields["from"] = fmt.Sprintf("{uniform: [%s, %s]}", input.FormatDate(from), input.FormatDate(to))
+		next, err := m.WithPromise(a.owners, fields)
+		if err != nil || len(next.NewlyPromising(m)) == len(a.owners) {
+			return next, err
+		}
+		if a.fix == spreadRestarts { // Only a later one replaces the earlier spread, and does not add to it.
+			to = to.Add(time.Second)
+		}
+	}
 }
 
 // asks says in words what mended says to the model.

@@ -1,6 +1,7 @@
 package remedy
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -57,6 +58,32 @@ func TestNothingIsAskedBeforeSavedSignals(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "before 2027-06-10, which has passed") {
 		t.Errorf("a mend before the signals gives the error %v", err)
+	}
+}
+
+func TestAnOwnerWhoHasSlippedCanBeAskedForTheSameDayAgain(t *testing.T) {
+	t.Parallel()
+	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited)
+	text := servicetest.Population
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited, groups(text))
+	amend := func() report.Decision {
+		must.Have(svc.Amend(t.Context(), service.AmendRequest{Run: "real", Population: servicetest.Text(text)}))
+		run = svc.Compute(t, "real")
+		return run.Ruling().Decision
+	}
+	for slips := range 3 {
+		o := findFor(t, svc, run, p).option(Owners)
+		if o == nil || !o.Asks[0].By.Equal(p.Time(59*input.Day)) {
+			t.Fatalf("after %d slips, the option is %+v", slips, o)
+		}
+		text = string(filesOf(o)[0].Data)
+		if amend() != report.Go {
+			t.Fatalf("after %d slips, it is no go with\n%s", slips, text)
+		}
+		text += fmt.Sprintf("  - {owners: [bank], from: %dd, add_keys: [K2]}\n", 90+slips)
+		if amend() != report.NoGo {
+			t.Fatalf("the slip does no harm in\n%s", text)
+		}
 	}
 }
 
