@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"html"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -124,7 +125,8 @@ func (v views) background(ready any, args ...string) (stop func()) {
 
 // keep draws the n-th record, whose dates are all over.
 func (v views) keep(n uint64) {
-	random, dir, name := rand.New(rand.NewPCG(n, 86)), v.t.TempDir(), fmt.Sprint("r", n)
+	random := rand.New(rand.NewPCG(n, 86))
+	dir, name := v.t.TempDir(), fmt.Sprint("r", n)
 	pick := func(some ...string) string { return some[random.IntN(len(some))] }
 	file := func(name string, lines ...string) string {
 		must.Have(0, os.WriteFile(filepath.Join(dir, name), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
@@ -190,7 +192,10 @@ func (v views) compare(n uint64) (answers []served) {
 
 	printed := v.command("owners", name, "--phase", own.Step, "--json")
 	answers = append(answers, served{name + "/owners?examples=5" + phase, printed})
-	ranking := v.sameOwners(printed, v.html("owners", name+phase))
+	page := v.html("owners", name+phase)
+	ranking := v.sameOwners(printed, page)
+	link := html.UnescapeString(regexp.MustCompile(`href="(resolver\?.+?)"`).FindStringSubmatch(page)[1])
+	v.demand(link, words(v.page(link)), fmt.Sprintf("On seed %d:", ranking.Seed))
 	if own.Decision != report.Go && ranking.Seed != own.Seed {
 		v.t.Errorf("%s: the owners in %s are those of seed %d, not %d", name, own.Step, ranking.Seed, own.Seed)
 	}

@@ -72,7 +72,7 @@ func TestTheExposedAreShownAsExposed(t *testing.T) {
 	address := serve(t, cluster)
 	demand(t, "the run", get(t, address+"run?run=first"), `"bad"><dt>Users exposed`, "exposed, not failing")
 	demand(t, "the story", get(t, address+"resolver?run=first&id=fleet-1"), "Take that key out")
-	demand(t, "the one page", get(t, address+"brief?run=first"), "forge answers for 100% of all users")
+	demand(t, "the one page", get(t, address+"brief?run=first"), "deceive at least 100% of all users")
 }
 
 func TestAMistypedPhaseIsOfferedThoseToCome(t *testing.T) {

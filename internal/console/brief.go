@@ -59,7 +59,7 @@ func (b brief) Exposure() *badge {
 	last := steps[len(steps)-1]
 	text := fmt.Sprintf("After %s, %s.", last.Name(), last.Exposed)
 	if users := last.Exposed.Users; users > 0 {
-		text += " So the thief can forge answers for " + display.Percent(users, b.Shown.Users) + " of all users."
+		text += " So the thief can deceive at least " + display.Percent(users, b.Shown.Users) + " of all users."
 	}
 	return &badge{exposureTile(last).Class, text}
 }

@@ -56,7 +56,15 @@ func onSeed(query url.Values, seed uint64) string {
 }
 
 // Ref is the query with which a link to another page keeps the run and the seed.
-func (v *view) Ref() template.URL { return v.ref(v.ChosenSeed) }
+func (v *view) Ref() template.URL { return v.ref(v.KeptSeed()) }
+
+// KeptSeed names the seed in view for another page. It is empty if that page would choose it too.
+func (v *view) KeptSeed() string {
+	if v.seedFor != "" && v.Shown.Seed != v.ruling().Seed {
+		return strconv.FormatUint(v.Shown.Seed, 10)
+	}
+	return v.ChosenSeed
+}
 
 // RefOn is Ref for a decision, which leads to the seed that made it.
 func (v *view) RefOn(seed uint64) template.URL {
@@ -66,12 +74,13 @@ func (v *view) RefOn(seed uint64) template.URL {
 	return v.ref(strconv.FormatUint(seed, 10))
 }
 
-// RefIn is Ref for a phase. It leaves a chosen seed on which the phase fares better than it is judged.
+// RefIn is Ref for a phase, or for the whole plan. It keeps only a seed that was chosen, and not one on which the
+// phase fares better than it is judged.
 func (v *view) RefIn(phase string) template.URL {
 	if slices.ContainsFunc(v.Report.DecidedElsewhere(), func(r report.Ruling) bool { return r.Step == phase }) {
 		return v.ref("")
 	}
-	return v.Ref()
+	return v.ref(v.ChosenSeed)
 }
 
 func (v *view) ref(seed string) template.URL {

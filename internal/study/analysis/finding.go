@@ -17,8 +17,8 @@ import (
 type Trouble uint8
 
 // Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted fails for less.
-// AtRisk also covers one that trusts a stolen key at the end of the last phase that is looked at, and, in a ranking
-// with statuses, one whose signals lack a key against its forecast.
+// AtRisk also covers one that trusts a stolen key at the end of the last phase that is looked at, and one whose
+// signals lack a key against its forecast.
 // Unknown is not known to have any trouble, but has no verdict in some phase.
 const (
 	noTrouble Trouble = iota
@@ -185,6 +185,21 @@ func (l *shardLives) ailment(i int) ailment {
 		a.atStake = max(l.run.Job.Plan().End-l.theft-a.secondsFailing, 0)
 	} else if a.trouble == AtRisk {
 		a.atStake = l.run.Job.Plan().End - l.phases[k].End()
+	}
+	return a
+}
+
+// withLack is ailment for a resolver whose signals lacked a key on a day, unless that is zero. It is at risk from then
+// on, if the phases reach that day and show nothing worse.
+func (l *shardLives) withLack(i int, day time.Time) ailment {
+	a, p := l.ailment(i), l.run.Job.Plan()
+	if day.IsZero() || a.trouble >= AtRisk {
+		return a
+	}
+	second := day.Unix() - p.Start.Unix()
+	if k := slices.IndexFunc(l.phases, func(phase *records.Phase) bool { return second < phase.End() }); k >= 0 {
+		a.trouble, a.cause = AtRisk, verdict.NoCause
+		a.phase, a.atStake = uint8(k), p.End-second
 	}
 	return a
 }

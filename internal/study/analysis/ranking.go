@@ -125,11 +125,11 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 	defer lives.release()
 	load := r.run.Job.Roster().Listing
 	for i := range lives.length {
-		a := lives.ailment(i)
-		if day, lacks := r.lacking[lives.first+i]; lacks && a.trouble < AtRisk {
-			r.putAtRisk(&a, day)
+		var lackedOn time.Time
+		if r.Cause == "" { // Signals show no cause, and must hide none.
+			lackedOn = r.lacking[lives.first+i]
 		}
-		if a.trouble != noTrouble {
+		if a := lives.withLack(i, lackedOn); a.trouble != noTrouble {
 			patients = append(patients, patient{ailment: a, position: i, index: lives.first + i})
 			if a.failsUpstream() {
 				load = r.run.Job.Roster().Routing

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -108,6 +110,8 @@ type search struct {
 	phases []*records.Phase
 	groups []string
 	wanted int
+	// lacking is that of observe.Lacking.
+	lacking map[int]time.Time
 	// plainID is the Text as all spellings of an id share it, and address is valid if it is one.
 	plainID string
 	address netip.Addr
@@ -122,6 +126,10 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 		return nil, err
 	}
 	s := &search{SearchQuery: query, run: run, phases: phases, wanted: skip + n}
+	s.lacking, err = observe.Lacking(ctx, run)
+	if err != nil {
+		return nil, err
+	}
 	s.Text = fold(s.Text)
 	s.plainID = s.Text
 	if strings.Contains(s.Text, "xn--") {
@@ -180,11 +188,11 @@ func (s *search) inShard(number int) (hits []hit, all Tally, _ error) {
 	}
 	defer lives.release()
 	for i := range hits {
-		hits[i].trouble = lives.trouble(hits[i].index - shard.First)
+		hits[i].trouble = lives.withLack(hits[i].index-shard.First, s.lacking[hits[i].index]).trouble
 	}
 	hits = firstHits(slices.DeleteFunc(hits, func(h hit) bool { return !canLead(h) }), s.wanted)
 	for i, h := range hits {
-		a := lives.ailment(h.index - shard.First)
+		a := lives.withLack(h.index-shard.First, s.lacking[h.index])
 		hits[i].finding = new(a.finding(s.run, s.phases, s.run.Describe(shard, h.index-shard.First)))
 	}
 	return hits, all, nil

@@ -201,17 +201,6 @@ func isOverdue(run *records.Run, promisedBy, now time.Time) bool {
 	return !promisedBy.IsZero() && promisedBy.Before(run.Whole.Today(now))
 }
 
-// putAtRisk counts a resolver as at risk from the day on which its signals lacked a key, if that is in view.
-func (r *ranking) putAtRisk(a *ailment, day time.Time) {
-	p := r.run.Job.Plan()
-	second := day.Unix() - p.Start.Unix()
-	k := slices.IndexFunc(r.phases, func(phase *records.Phase) bool { return second < phase.End() })
-	if k >= 0 && r.Cause == "" {
-		a.trouble, a.cause = AtRisk, verdict.NoCause
-		a.phase, a.atStake = uint8(k), p.End-second
-	}
-}
-
 // mostUrgentFirst orders owners who do equal harm.
 func mostUrgentFirst(a, b *Standing) int {
 	return cmp.Or(cmp.Compare(b.Status, a.Status), largestFirst(a.Concerned, b.Concerned))
