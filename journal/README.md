@@ -87,6 +87,7 @@ Read these ten first:
 | [sensitivity](sensitivity.md) | How many assumptions are varied quickly |
 | [play-budget](play-budget.md) | Which runs are played to the end, and how a run says so |
 | [failing-anyway](failing-anyway.md) | Which failures are sure once the play has ended |
+| [one-answer](one-answer.md) | How the command, HTTP, the console and the record choose one seed, day and ranking |
 | [console-writes](console-writes.md) | How the console tries changes |
 | [size](size.md) | How the least capacity is found, and how little of the overload a search plays |
 | [needless-work](needless-work.md) | Which work a search, a sweep or a back-out need not do |

@@ -181,6 +181,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [dry-run-locked-people-out](dry-run-locked-people-out.md) | A dry run locked people out |
 | [dry-run-mixed-two-states](dry-run-mixed-two-states.md) | A dry run mixed two states |
 | [each-course-drew-them-all](each-course-drew-them-all.md) | Each course of a resolver drew all the others again |
+| [each-interface-chose-for-itself](each-interface-chose-for-itself.md) | Each interface chose its own seed, day and owners |
 | [each-objection-had-its-own-margin](each-objection-had-its-own-margin.md) | Each objection had a margin of its own |
 | [each-proposal-read-the-log-again](each-proposal-read-the-log-again.md) | Each waiting proposal read the log again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
@@ -468,6 +469,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [owners-table-settled-a-second-resolver](owners-table-settled-a-second-resolver.md) | A host's row in the owners' table overwrote its second resolver |
 | [pages-break-at-the-edges](pages-break-at-the-edges.md) | Pages crashed without users, miscounted past their end, and scrolled sideways |
 | [pages-disagree-with-the-decision](pages-disagree-with-the-decision.md) | Pages used another seed, ranking or past than the decision |
+| [pages-read-better-than-the-record](pages-read-better-than-the-record.md) | Pages read better than the record |
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
 | [pause-erased-the-state](pause-erased-the-state.md) | A pause of validation erased the stored state |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
