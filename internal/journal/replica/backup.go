@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -52,9 +53,14 @@ func (n *Node) streamBackup(ctx context.Context, w io.Writer) error {
 	if err := n.checkBlobs(ctx); err != nil {
 		return err
 	}
-	taken, err := n.call(ctx, func(c *Core, done func(any, error)) { c.whenIdle(func() { done(c.moment(ctx)) }) })
+	turn, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if !n.core.alone() { // Another replica's disk may answer.
+		defer time.AfterFunc(stuckAfter, giveUp).Stop()
+	}
+	taken, err := n.call(turn, func(c *Core, done func(any, error)) { c.whenIdle(func() { done(c.moment(ctx)) }) })
 	if taken == nil { // It got no turn.
-		return err
+		return cmp.Or(ctx.Err(), error(fault.Unavailablef("its disk has no time for a backup: %v", err)))
 	}
 	m := taken.(moment)
 	state, stateErr := n.file.Keys(m.place)

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,12 +12,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal/replica"
 )
 
@@ -151,5 +155,43 @@ func TestABackupThatTheDiskFailsToReadIsNotTakenForDamaged(t *testing.T) {
 	_, err := replica.ReadBackup(failing, &list{})
 	if !errors.Is(err, syscall.EIO) || strings.Contains(err.Error(), "undamaged") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A heldMachine does not finish its first checkpoint until it is released.
+type heldMachine struct {
+	list
+	held    atomic.Bool
+	release chan struct{}
+}
+
+func (m *heldMachine) Checkpoint() {
+	if len(m.read()) > 0 {
+		m.held.Store(true)
+		<-m.release
+	}
+	m.list.Checkpoint()
+}
+
+func TestAReplicaThatIsStuckInACheckpointLeavesTheBackupToOthers(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	c := startCluster(t, "held", 3)
+	c.leader()
+	c.stop(2)
+	machine, cfg := &heldMachine{release: make(chan struct{})}, c.config(2)
+	defer close(machine.release)
+	cfg.Machine = machine
+	c.members[2].running.Store(must.Have(replica.Start(cfg)))
+	c.members[2].machine = &machine.list
+	c.read(2)
+	for serial := 0; !machine.held.Load(); serial++ { // One that lags is sent the leader's checkpoint instead.
+		c.propose(0, fmt.Sprint(serial, string(randomBlobs(1, 5<<20)[0])))
+		time.Sleep(time.Second)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := c.members[2].node().Backup(ctx, io.Discard); fault.KindOf(err) != fault.Unavailable || ctx.Err() != nil {
+		t.Errorf("the backup gives %v", err)
 	}
 }
