@@ -163,3 +163,19 @@ func TestATakeBackForASavedStepIsRefusedOnlyIfItComesTooLate(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSealComesBackAfterItsFindingWasLost(t *testing.T) {
+	sealAfter := func(r rollover) string {
+		looks := report.Watch{{Site: "north", Departures: []report.Departure{{Kind: "signers"}}}}
+		must.Have(r.apply(journal.Command{Watched: &journal.Watched{Of: r.run().Position(), Looks: looks}}))
+		return r.run().Approval
+	}
+	lost := sealAfter(newGuarded(report.Go))
+	for _, gap := range []string{"root recovers", "root restores"} {
+		r := newGuarded(report.Go)
+		must.Have(0, r.act(gap))
+		if sealAfter(r) == lost {
+			t.Errorf("after %q, another finding has the seal of the lost one", gap)
+		}
+	}
+}

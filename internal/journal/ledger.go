@@ -130,6 +130,9 @@ func (l *Ledger) decide(c Command) Outcome {
 	if c.ShutOut != nil {
 		return Outcome{Err: l.shutOut(c)}
 	}
+	if c.Restored || c.Recover {
+		l.noteGaps(c)
+	}
 	if c.Restored {
 		l.voidApprovalsUnless(func(Entry) bool { return false }, c)
 		return Outcome{}

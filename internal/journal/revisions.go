@@ -8,14 +8,32 @@ import "slices"
 // sealState is what a real rollover's seal rests on beside its reports, and who may have missed a change of it.
 type sealState struct {
 	// Revisions counts the changes that have given a real rollover a new seal.
-	Revisions int     `json:"revisions,omitempty"`
+	Revisions int `json:"revisions,omitempty"`
+	// Gaps counts the recoveries and restores since the last of them, before which later ones may have been lost.
+	Gaps      int     `json:"gaps,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
+}
+
+// mostLostRevisions is more than a real rollover has in its life.
+const mostLostRevisions = 1 << 20
+
+// formatGaps gives no seal that a run may have had in the entries that a recovery or a restore has lost.
+const formatGaps = 8
+
+// noteGaps follows a recovery or a restore.
+func (l *Ledger) noteGaps(c Command) {
+	for _, name := range l.namedRuns() {
+		if b := l.run(name); b != nil && b.Actual && c.Format >= formatGaps {
+			b.Gaps++
+			l.dirty[runPrefix+name] = true
+		}
+	}
 }
 
 // revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
 func (b *runRecord) revise(c Command) {
 	if c.Format >= formatWholeSeals && b.Actual {
-		b.Revisions++
+		b.Revisions, b.Gaps = b.Revisions+1+b.Gaps*mostLostRevisions, 0
 		if !slices.Contains(b.SinceStep.Revisers, c.Actor) {
 			b.SinceStep.Revisers = append(b.SinceStep.Revisers, c.Actor)
 		}
