@@ -49,3 +49,17 @@ func TestASlowClockMakesNoDrillOfARealStep(t *testing.T) {
 		t.Error("the step needed no reason")
 	}
 }
+
+func TestAVerySlowClockMakesNoDrillOfARealStep(t *testing.T) {
+	for saved, isDrill := range map[time.Time]bool{today: false, today.AddDate(-2, 0, 0): true} {
+		r := newRollover(journal.CommandFormat, "switch,revoke!")
+		first := &journal.Step{ID: "switch", After: r.sealAll(report.Go).Position(), PerformedAt: today.AddDate(0, -1, 0)}
+		must.Have(r.apply(journal.Command{At: saved, Step: first}))
+		run := r.sealAll(report.Go)
+		step := &journal.Step{ID: "revoke", After: run.Position(), PerformedAt: today, Approval: run.Approval}
+		step.Foreseen = &journal.Evidence{ID: "bank", Date: today}
+		if _, err := r.apply(journal.Command{At: today.AddDate(-1, 0, 0), Step: step}); (err == nil) != isDrill {
+			t.Errorf("after a step that was saved on %s, it gives %v", saved, err)
+		}
+	}
+}

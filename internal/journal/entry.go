@@ -136,3 +136,11 @@ func (e Entry) Lists() (hashes []string) {
 	}
 	return hashes
 }
+
+// Present is what a clock shows, unless the last entry was saved later.
+func (h History) Present(clock time.Time) time.Time {
+	if n := len(h.Entries); n > 0 && clock.Before(h.Entries[n-1].SavedAt) {
+		return h.Entries[n-1].SavedAt
+	}
+	return clock
+}

@@ -90,11 +90,15 @@ func (b *runRecord) earlyEvidence(c Command) (early objection) {
 
 // isDrill reports whether a step is recorded ahead of the calendar, where only the order of its own dates tells.
 // A timely dry run is ahead of it too, and so is any step at a replica whose clock is slow. So it is a drill's only if
-// the step before it still is.
+// the step before it still is, by the latest clock that the run has seen.
 func (b *runRecord) isDrill(c Command) bool {
+	now := c.At
+	if c.Format >= formatOwnClocks {
+		now = b.present(now)
+	}
 	before := b.savedStep(b.Phases[b.Saved].Step)
 	alone := !c.dryRun && c.Format < formatOwnClocks
-	return IsAhead(c.Step.PerformedAt, c.At) && (alone || IsAhead(before.PerformedAt, c.At))
+	return IsAhead(c.Step.PerformedAt, now) && (alone || IsAhead(before.PerformedAt, now))
 }
 
 // Evidence names one resolver's observation.

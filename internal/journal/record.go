@@ -41,9 +41,13 @@ func (b *runRecord) state() Run {
 	return run
 }
 
+func (b *runRecord) present(clock time.Time) time.Time {
+	return History{Entries: b.Entries}.Present(clock)
+}
+
 // appendEvidence is append for an entry that may bring dated evidence.
 func (b *runRecord) appendEvidence(c Command, entry Entry) {
-	if n := len(b.Entries); c.Format >= formatOwnClocks && n > 0 && c.At.Before(b.Entries[n-1].SavedAt) {
+	if c.Format >= formatOwnClocks && c.At.Before(b.present(c.At)) {
 		entry.Clock = c.At
 	}
 	b.append(c.At, entry)
@@ -54,10 +58,7 @@ func (b *runRecord) appendEvidence(c Command, entry Entry) {
 func (b *runRecord) append(at time.Time, entry Entry) {
 	entry.Seq = len(b.Entries) + 1
 	entry.Inputs = b.Inputs
-	entry.SavedAt = at
-	if len(b.Entries) > 0 && at.Before(b.Entries[len(b.Entries)-1].SavedAt) {
-		entry.SavedAt = b.Entries[len(b.Entries)-1].SavedAt
-	}
+	entry.SavedAt = b.present(at)
 	entry.Hash = entry.link(b.Name, b.Head)
 	b.Entries, b.Head = append(b.Entries, entry), entry.Hash
 }

@@ -70,6 +70,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
 | [backup-in-a-tmpfs-killed-its-replica](backup-in-a-tmpfs-killed-its-replica.md) | A backup in a tmpfs killed its replica |
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
+| [backup-waited-for-a-hung-disk](backup-waited-for-a-hung-disk.md) | A backup waited for a hung disk |
 | [bare-majority-lost-its-elections](bare-majority-lost-its-elections.md) | A bare majority lost its elections |
 | [bind-hands-on-a-lapsed-set](bind-hands-on-a-lapsed-set.md) | A BIND cache hands on a set that has lapsed |
 | [bind-misses-a-cookie](bind-misses-a-cookie.md) | A BIND without TCP validated behind a dnsmasq that mixes cookies |
@@ -535,6 +536,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [real-rollover-headlined-as-a-trial](real-rollover-headlined-as-a-trial.md) | The console headed a real rollover like one of its trials |
 | [reason-without-a-seal](reason-without-a-seal.md) | A reason without `--seal` answered objections that came later |
 | [recovery-beside-a-working-cluster](recovery-beside-a-working-cluster.md) | `recover` began a second history beside a working cluster |
+| [recovery-brought-a-seal-back](recovery-brought-a-seal-back.md) | A recovery brought a seal back |
 | [recovery-had-no-warrant](recovery-had-no-warrant.md) | A recovery stranded members that still reached a replica |
 | [recovery-in-an-upgrade-stranded-replicas](recovery-in-an-upgrade-stranded-replicas.md) | A recovery during an upgrade stranded the replicas |
 | [recovery-needed-hard-links](recovery-needed-hard-links.md) | A recovery needed hard links |
@@ -797,6 +799,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [upload-spared-on-one-replica](upload-spared-on-one-replica.md) | A deletion through another replica did not spare a fresh upload |
 | [user-days-overflow](user-days-overflow.md) | `owners` gave a negative number of user-days |
 | [verify-skipped-report-text](verify-skipped-report-text.md) | `--verify --rehearse` passed an export whose reports were rewritten |
+| [very-slow-clock-made-a-drill](very-slow-clock-made-a-drill.md) | A very slow clock made a drill of a real step |
 | [vouching-let-founders-fork](vouching-let-founders-fork.md) | Vouching let outgrown founders fork |
 | [wait-for-another-models-report](wait-for-another-models-report.md) | Commands waited for ever for a report of an earlier model |
 | [wait-gave-up-a-coordinator-it-could-not-ask](wait-gave-up-a-coordinator-it-could-not-ask.md) | A wait gave up a run whose coordinator it could not ask |

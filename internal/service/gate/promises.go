@@ -55,11 +55,12 @@ func (g Gate) MarkPromises(
 // date. Such evidence may yet be taken back, so only a step then shows that an install is past.
 func (g Gate) outrunsSteps(ctx context.Context, run journal.Run, c Change, install int64) (bool, error) {
 	performed := c.performed(run.Saved)
-	if drill := run.Saved > 0 && journal.IsAhead(c.Plan.Time(performed), g.Now()); drill {
-		return false, nil
-	}
 	if install <= performed {
 		return false, nil
+	}
+	history, err := g.Journal(ctx, run.Name)
+	if drill := run.Saved > 0 && journal.IsAhead(c.Plan.Time(performed), history.Present(g.Now())); drill || err != nil {
+		return false, err
 	}
 	early, err := g.Foreseen(ctx, run)
 	return early != nil, err
