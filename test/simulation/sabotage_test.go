@@ -117,7 +117,7 @@ var bugs = []bug{
 	},
 	{
 		name: "seal a cancelled run", file: "journal/ledger.go",
-		from: ` || b.Halted != "" && c.fromCoordinator()`, to: "",
+		from: ` || b.refuses(c)`, to: "",
 		caughtAs: "cancelled",
 	},
 	{

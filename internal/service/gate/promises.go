@@ -59,7 +59,8 @@ func (g Gate) outrunsSteps(ctx context.Context, run journal.Run, c Change, insta
 		return false, nil
 	}
 	history, err := g.Journal(ctx, run.Name)
-	if drill := run.Saved > 0 && journal.IsAhead(c.Plan.Time(performed), history.Present(g.Now())); drill || err != nil {
+	drill := run.Saved > 0 && journal.IsAhead(c.Plan.Time(performed), history.Present(g.Now()))
+	if drill || err != nil {
 		return false, err
 	}
 	early, err := g.Foreseen(ctx, run)
