@@ -53,10 +53,12 @@ type Look struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// Sources counts those that asked for the keys.
 	Sources int64 `json:"sources,omitempty"`
-	// Jumped names the blob in which a run keeps the addresses that jumped, so that the gate can weigh them again.
+	// Jumped names the blob in which a run keeps the jumps, so that the gate can weigh them again.
 	Jumped string `json:"jumped,omitempty"`
-	// Places says where the jumps were captured, each by its subfolder and its server's address.
-	Places []string `json:"places,omitempty"`
+	// Follows counts the entries of the run whose jumps are in that blob too, but for those that are seen to be over.
+	Follows int `json:"follows,omitempty"`
+	// List is that blob, in a look that is yet to be saved.
+	List []byte `json:"list,omitempty"`
 }
 
 // Subject names what was looked at.
@@ -67,11 +69,11 @@ func (l Look) Subject() string {
 	return "site " + l.Site
 }
 
-// Equal reports whether two looks are the same in every part.
+// Equal reports whether two looks say the same, whichever entries they follow.
 func (l Look) Equal(other Look) bool {
 	return l.Site == other.Site && l.At.Equal(other.At) && slices.Equal(l.Departures, other.Departures) &&
 		l.Unsure == other.Unsure && l.Sources == other.Sources && l.Jumped == other.Jumped &&
-		slices.Equal(l.Places, other.Places)
+		(l.Follows > 0) == (other.Follows > 0)
 }
 
 // DepartsLike reports whether two looks found the same departures.

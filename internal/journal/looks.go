@@ -48,14 +48,23 @@ func (s savedLook) departs() bool { return len(s.Departures) > 0 }
 // isDrill reports whether the look was saved before its time.
 func (s savedLook) isDrill() bool { return IsAhead(s.At, s.entry.came()) }
 
+// compare puts the looks that carry on earlier jumps last, in the order of their saving.
 func (s savedLook) compare(other savedLook) int {
-	return cmp.Or(strings.Compare(s.Site, other.Site), s.At.Compare(other.At), s.entry.Seq-other.entry.Seq)
+	turn := func(look savedLook) int { return min(look.Follows, 1) * look.entry.Seq }
+	return cmp.Or(
+		strings.Compare(s.Site, other.Site), turn(s)-turn(other), s.At.Compare(other.At), s.entry.Seq-other.entry.Seq)
 }
 
 // outranks reports whether a look would have found what an older one did, if that were still so.
-// One that was saved first must not owe its time to a fast clock, nor have been held against other inputs.
+// One that carries on a list of jumps has. Any other goes by its time. If it was saved first, it must not owe that to
+// a fast clock, nor have been held against other inputs.
 func (s savedLook) outranks(older savedLook) bool {
-	if s.Site != older.Site || s.compare(older) <= 0 || !s.IsAsThorough(older.Look) || s.isDrill() && !older.isDrill() {
+	switch {
+	case s.Site != older.Site || s.compare(older) <= 0 || s.Follows > 0 && s.entry.Seq < older.entry.Seq:
+		return false
+	case s.Follows > 0 && older.Jumped != "":
+		return true
+	case s.At.Before(older.At) || !s.IsAsThorough(older.Look) || s.isDrill() && !older.isDrill():
 		return false
 	}
 	sameUsers := s.Site != "" || s.Jumped != "" || s.entry.Population == older.entry.Population

@@ -22,7 +22,8 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case c.Watched.Of.Plan != b.Plan || c.Watched.Of.Saved != b.Saved,
-		c.Format >= formatAllLooks && c.Watched.Looks.Of("") >= 0 && c.Watched.Of.Population != b.Population:
+		c.Format >= formatAllLooks && c.Watched.Looks.Of("") >= 0 && c.Watched.Of.Population != b.Population,
+		slices.ContainsFunc(c.Watched.Looks, b.missesJumps):
 		return ErrStale
 	}
 	was := b.departures(c.Shown.Before.Review)
@@ -45,6 +46,14 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 	}
 	l.changed(b, c)
 	return nil
+}
+
+// missesJumps reports whether a look would take the place of jumps that were saved while it was made.
+func (b *runRecord) missesJumps(look report.Look) bool {
+	return look.Follows > 0 && slices.ContainsFunc(b.Entries[min(look.Follows, len(b.Entries)):], func(e Entry) bool {
+		i := e.Watch.Of("")
+		return i >= 0 && hasJumps(e.Watch[i]) && e.Watch[i].Jumped != look.Jumped
+	})
 }
 
 func hasJumps(look report.Look) bool {

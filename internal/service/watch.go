@@ -14,7 +14,7 @@ import (
 // WatchRequest enters what package watch found in a run's journal.
 type WatchRequest struct {
 	Run string `json:"run,omitempty"`
-	// Of is where the run stood. The request is refused if it has another plan or another step by now.
+	// Of is where the run stood. The request is refused if it has another plan, step or jump by now.
 	Of    journal.Position `json:"of"`
 	Looks report.Watch     `json:"looks"`
 	Note  string           `json:"note,omitempty"`
@@ -26,8 +26,15 @@ type WatchRequest struct {
 // SaveWatch implements Service.
 func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Run, error) {
 	watched := &journal.Watched{Of: request.Of, Looks: slices.Clone(request.Looks)}
+	var blobs [][]byte
 	for i, look := range watched.Looks {
-		watched.Looks[i].At = look.At.UTC()
+		watched.Looks[i].At, watched.Looks[i].List = look.At.UTC(), nil
+		for _, list := range [][]byte{look.List, []byte(journal.NoJumps)} { // A posted look uploads nothing.
+			if look.Jumped == journal.Hash(list) {
+				blobs = append(blobs, list)
+				break
+			}
+		}
 	}
 	w := wish{
 		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
@@ -40,11 +47,7 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Watched: watched,
 		}
-		var blobs [][]byte
-		if i, none := watched.Looks.Of(""), []byte(journal.NoJumps); i >= 0 {
-			if watched.Looks[i].Jumped == journal.Hash(none) { // A posted look uploads no list.
-				blobs = append(blobs, none)
-			}
+		if watched.Looks.Of("") >= 0 {
 			command.Shown = l.shownAround(ctx, command, l.reviewJumps)
 		}
 		return l.saveFinding(ctx, command, blobs...)
@@ -61,6 +64,8 @@ func checkLooks(looks report.Watch) error {
 			return fault.BadInputf("a look needs its time, and no fewer sources than 0")
 		case look.Site != "" && look.Jumped != "":
 			return fault.BadInputf("only a look at the traffic has jumps")
+		case look.Follows < 0 || look.Follows > 0 && look.Jumped == "":
+			return fault.BadInputf("only a look with its list of jumps follows others")
 		case looks.Of(look.Site) != i:
 			return fault.BadInputf("there are two looks at %s", input.Quote(look.Subject()))
 		}

@@ -18,8 +18,8 @@ Found by: two testers, with captures and servers of their own.
 
 | Find | Rule now | Test |
 |---|---|---|
-| Folder names without a letter were taken for dates. So sites named by address were one place, and `2027-01-06T10` was a site. | No name is interpreted. The place is the first subfolder, or a deeper one if two captures of one server ran at once below it. | `TestNoFoldersNameIsInterpreted` |
-| A jump that only the gate's margin made a departure had no place. | Every jump saves its place, and is carried on until that is captured. | `TestAJumpWithinTheLimitLastsUntilItsPlaceIsCaptured` |
+| Folder names without a letter were taken for dates. So sites named by address were one place, and `2027-01-06T10` was a site. | No name is interpreted. The place is the first subfolder, or a deeper one if two captures of one server ran at once below it. | `TestFoldersThatDifferOnlyInDatesAreOnePlace` |
+| A jump that only the gate's margin made a departure had no place. | Every jump saves its place, and is carried on until that is captured. | `TestAJumpWithinTheLimitLastsUntilItsSourceIsCalm` |
 | A look of the last release has no place, which meant any. | It is found in the files. If those are gone, only captures outside any subfolder lift it. | `TestAJumpThatWasSavedWithoutItsPlaceIsNotLiftedElsewhere` |
 | One packet lifted a jump: any signal while the signers' tags were unknown, or a fetch after older or slowly failing hours. | A signal counts only if the tags are known. Both hours must follow the first saving, and a lone fetch must not follow busy hours. | `TestOnePacketLiftsNoJump` |
 
@@ -27,4 +27,4 @@ Telling sites apart by their packets alone was rejected: they share the server's
 
 **Cost.** Folders by date directly in the watched one are different places. While any saved place is not captured, all later jumps are carried on with it, and can add up to a needless reason.
 
-**Left.** A jump within the limit is lifted by captures of its own place even if its source is silent. Two sites below one subfolder are one place if only one was captured at the time. Calm hours count from the first saving of any jump that stands, and not of each.
+That still lost jumps in seven ways, and [one rule](../one-rule-for-jumps.md) has replaced these cases.

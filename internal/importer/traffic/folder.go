@@ -36,7 +36,7 @@ type stamp struct {
 type counted struct {
 	stamp
 	capture.Summary
-	// folder is the subfolder that it lies in, with a slash at its end.
+	// folder is the subfolder that it lies in, without dates and with a slash at its end.
 	folder string
 	// steady is the time that it covers without stray dates.
 	steady capture.Coverage

@@ -40,6 +40,9 @@ type Jump struct {
 	UsualPerDay float64 `json:"usual_per_day"`
 	// LacksSigner is set if it has signalled keys of which none signs.
 	LacksSigner bool `json:"lacks_signer"`
+	// At is the last second at which it was loud.
+	At     int64  `json:"at"`
+	Places Places `json:"places"`
 }
 
 // Jumps is what a folder's captures show at their end.
@@ -50,13 +53,11 @@ type Jumps struct {
 	Sources int
 	// Jumps has the most queries first.
 	Jumps []Jump
-	// Places has, in order, those whose later captures must show that the jumps are over.
-	Places []string
-	Notes  []string
+	Notes []string
 	// Unread is the error of a file that could not be read. The others still count.
 	Unread error
 	// Partial is set if they prove no calm: a file is unread, one of the last day lacks packets or was mostly passed
-	// over, a server's end long before the others', or their end is ahead of the clock.
+	// over, a place's end long before the others', or their end is ahead of the clock.
 	Partial bool
 }
 
@@ -69,9 +70,12 @@ type Zone struct {
 	Signers []uint16
 	// Now is the second that its clock shows.
 	Now int64
-	// Standing has the jumps that a record still holds against it.
-	Standing Standing
+	// Standing has the jumps that a record still holds against it, one for each source.
+	Standing []Jump
 }
+
+// leastRate is the lowest that counts as usual, in queries a second.
+func (z Zone) leastRate() float64 { return 2 / float64(z.TTL) }
 
 func (z Zone) lacksSigner(signal *string) bool {
 	has := func(tag uint16) bool { return strings.Contains(*signal, fmt.Sprintf("-%04x", tag)) }
@@ -88,8 +92,6 @@ type search struct {
 	captured  [len(windows)]int64
 	// before has the captured seconds of each earlier era. Until the first change, that is the time before the windows.
 	before []int64
-	// standing has the sources of the Zone's.
-	standing map[netip.Addr]bool
 }
 
 // Jumps reads what is new, and searches all of it.
@@ -111,8 +113,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	var ahead []string
 	for _, file := range files {
 		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
-		garbled := file.Malformed+file.Incomplete > file.Queries || file.Queries == 0 && file.Unread > 0 ||
-			file.Dropped > 0 || file.Broken != "" && file.Covered.End()+2*slotSeconds < result.Until
+		garbled := file.isGarbled() || file.Broken != "" && file.Covered.End()+2*slotSeconds < result.Until
 		result.Partial = result.Partial || file.unread != nil ||
 			garbled && (file.Covered == nil || file.Covered.End() > result.Until-input.Day)
 		if file.Queries > 0 && steadyTime(file).End() > zone.Now+2*slotSeconds {
@@ -134,45 +135,58 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	if solid := zone.withoutSlightEnd(timely); len(solid) < len(timely) {
 		result.add(zone.jumpsIn(solid, steadyTime))
 	}
+	provesCalm := !result.Partial
 	result.addBehind(zone, timely)
-	result.addUnheard(zone, files)
+	locate(result.Jumps, files)
+	for i, jump := range result.Jumps { // A fast clock must not put off the evidence that ends it.
+		result.Jumps[i].At = min(jump.At, zone.Now)
+	}
+	result.addStanding(zone, files, provesCalm)
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
 	return result, nil
 }
 
-// addBehind searches the captures of each server by themselves, if they end before the others. Its clock may be slow,
+func (c *counted) isGarbled() bool {
+	return c.Malformed+c.Incomplete > c.Queries || c.Queries == 0 && c.Unread > 0 || c.Dropped > 0
+}
+
+// addBehind searches the captures of each place by themselves, if they end before the others. Its clock may be slow,
 // or its captures may have stopped. Either way the others are no news of it, so they prove no calm.
 func (j *Jumps) addBehind(zone Zone, files []*counted) {
 	defer func(until int64) { j.Until = until }(j.Until)
-	slices.SortFunc(files, func(a, b *counted) int { return byEnd(b, a) })
-	for i, file := range files {
-		end, until := file.steady.End(), files[0].steady.End()
-		if len(file.Asked) == 0 || end+2*slotSeconds >= min(until, zone.Now) ||
-			slices.ContainsFunc(files[:i], file.sharesServer) {
+	files = slices.DeleteFunc(slices.Clone(files), func(file *counted) bool { return file.Queries == 0 })
+	slices.SortFunc(files, byEnd)
+	byPlace, searched := map[string][]*counted{}, map[string]int{}
+	for _, file := range slices.Backward(files) {
+		place, until := file.place(), files[len(files)-1].steady.End()
+		if byPlace[place] == nil {
+			byPlace[place] = filesOf(place, files)
+		}
+		atOnce := file.atOnce(byPlace[place])
+		if atOnce <= searched[place] {
 			continue
 		}
-		own := slices.DeleteFunc(slices.Clone(files), func(other *counted) bool { return !file.sharesServer(other) })
+		searched[place] = atOnce
+		end := Places{place: atOnce}.captured(files).End()
+		if end+2*slotSeconds >= min(until, zone.Now) {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(byPlace[place]), func(c *counted) bool { return c.steady.End() > end })
+		if len(own) == 0 {
+			continue
+		}
 		j.add(zone.jumpsIn(own, steadyTime))
 		if end+StaleAfter < until {
 			j.Partial = true
-			j.Notes = append(j.Notes, fmt.Sprintf("%s ends %s before the others, and no later capture has its server. "+
-				"Check that host's clock, or remove the file.", file.path, display.Duration(until-end)))
+			j.Notes = append(j.Notes, fmt.Sprintf("%s ends %s before the others, and no later capture follows it. "+
+				"Check that host's clock, or remove the file.", own[len(own)-1].path, display.Duration(until-end)))
 		}
 	}
 }
 
 func byEnd(a, b *counted) int { return cmp.Compare(a.steady.End(), b.steady.End()) }
-
-func (c *counted) sharesServer(other *counted) bool {
-	for address := range c.Asked {
-		if other.Asked[address] != nil {
-			return true
-		}
-	}
-	return false
-}
 
 // withoutSlightEnd leaves out the files that end after another since the zone's last change, if together they have
 // one source, or at most half of its own. They may hold only stray dates, and could not show that its jumps are over.
@@ -228,15 +242,11 @@ func (j *Jumps) add(earlier *Jumps) {
 	}
 	if len(j.Jumps) > had {
 		j.Until, j.Sources = earlier.Until, max(j.Sources, earlier.Sources)
-		j.Places = union(j.Places, earlier.Places)
 	}
 }
 
 func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) *Jumps {
-	result, s := &Jumps{}, search{Zone: z, files: files, standing: map[netip.Addr]bool{}}
-	for _, source := range z.Standing.Sources {
-		s.standing[source] = !z.Standing.Slight
-	}
+	result, s := &Jumps{}, search{Zone: z, files: files}
 	var covered capture.Coverage
 	for _, file := range files {
 		if file.Queries > 0 {
@@ -254,11 +264,9 @@ func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) 
 	for part := range found {
 		result.Jumps, result.Sources = append(result.Jumps, found[part]...), result.Sources+sources[part]
 	}
-	var jumped []netip.Addr
-	for _, jump := range result.Jumps {
-		jumped = append(jumped, jump.Address)
+	for i, jump := range result.Jumps {
+		result.Jumps[i].At = min(jump.At, result.Until)
 	}
-	result.Places = placesOf(jumped, result.Until, files)
 	return result
 }
 
@@ -327,7 +335,7 @@ func (q *queries) add(c *count) {
 	}
 }
 
-func (q *queries) tries() int64 { return slices.Max(q[:]) }
+func (q queries) tries() int64 { return slices.Max(q[:]) }
 
 func (s *search) each(part int, visit func(c *count, recent bool)) {
 	for _, file := range s.files {
@@ -376,10 +384,7 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 		}
 	})
 	for source, sums := range earlier {
-		sent, stands := lately[source], s.standing[source.Addr()]
-		if stands { // Ever since, it may have been as loud as now.
-			sums = sums[:min(len(sums), max(eraOf(s.Changes, s.Standing.First), 1))]
-		}
+		sent := lately[source]
 		usual, lacks := s.usual(sums), s.lacksSigner(sent.last.signal)
 		if lacks { // Then it may have been failing in all the captures.
 			usual = min(usual, s.usual(nil))
@@ -388,9 +393,11 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 			if float64(sum.tries()) < jumpFactor*usual*float64(s.captured[w]) {
 				continue
 			}
-			if sum.tries() >= jumpFactor || (lacks || stands && s.Signers == nil) && sum.tries() > oneFetch {
-				jumps = append(jumps,
-					Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day), lacks})
+			if sum.tries() >= jumpFactor || lacks && sum.tries() > oneFetch {
+				jumps = append(jumps, Jump{
+					Address: source.Addr(), Queries: sum.tries(), Seconds: s.captured[w],
+					UsualPerDay: usual * float64(input.Day), LacksSigner: lacks, At: int64(sent.last.last),
+				})
 				break
 			}
 		}
@@ -404,7 +411,7 @@ func (s *search) usual(eras []queries) float64 {
 	rate := func(era int) float64 {
 		seconds := s.before[era]
 		seen := float64(eras[era].tries()-oneFetch) / float64(max(seconds, 1))
-		return max(seen, float64(max(eras[era].tries(), 1))/float64(max(seconds, input.Hour)), 2/float64(s.TTL))
+		return max(seen, float64(max(eras[era].tries(), 1))/float64(max(seconds, input.Hour)), s.leastRate())
 	}
 	var rates []float64
 	for era := range eras {
@@ -413,7 +420,7 @@ func (s *search) usual(eras []queries) float64 {
 		}
 	}
 	if rates == nil {
-		return max(1/float64(input.Hour), 2/float64(s.TTL))
+		return max(1/float64(input.Hour), s.leastRate())
 	}
 	return slices.Min(rates)
 }

@@ -4,82 +4,134 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/keyset"
 )
 
-// A place is where a jump was captured: a subfolder with all below it, and then a server's address. The folder is that
-// of the first level, whatever its name. It is a deeper one only if that of the first holds two captures of one time.
+// Places says where something was captured. Each is named by a subfolder and the address of a server, which dnstap
+// lacks. Sites may share both, so each has the number of its captures that ran at once.
+type Places map[string]int
 
 // topFolder is the place of the files that lie in no subfolder, at any server.
 const topFolder = "./"
 
-func folderOf(top, path string) string {
-	below, _ := filepath.Rel(top, filepath.Dir(path)) // It was found there.
-	return filepath.ToSlash(below) + "/"
+// dates matches those in a path, which begin with a year.
+var dates = regexp.MustCompile(
+	`(?i)20[2-9]\d([-_./:+ TW]*(\d+Z?|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\b))+`)
+
+// folderOf returns a file's subfolder without its dates. Any other difference makes another place.
+func folderOf(top, file string) string {
+	below, _ := filepath.Rel(top, filepath.Dir(file)) // It was found there.
+	return path.Clean("./"+dates.ReplaceAllString(filepath.ToSlash(below), "")) + "/"
 }
 
-// placeAmong returns the file's, with the address that was asked most. dnstap has none.
-func (c *counted) placeAmong(files []*counted) string {
-	names, depth := strings.SplitAfter(c.folder, "/"), 1
-	for _, other := range files {
-		for other.folder != c.folder && depth < len(names) &&
-			strings.HasPrefix(other.folder, strings.Join(names[:depth], "")) && c.ranBeside(other) {
-			depth++
-		}
-	}
-	folder := strings.Join(names[:depth], "")
+// place names the file's, with the address that was asked most.
+func (c *counted) place() string {
 	if len(c.Asked) == 0 {
-		return folder
+		return c.folder
 	}
-	return folder + slices.MaxFunc(slices.Collect(maps.Keys(c.Asked)), func(a, b capture.Address) int {
+	return c.folder + slices.MaxFunc(slices.Collect(maps.Keys(c.Asked)), func(a, b capture.Address) int {
 		return cmp.Or(cmp.Compare(c.Asked[a].Queries, c.Asked[b].Queries), a.Addr().Compare(b.Addr()))
 	}).Addr().String()
 }
 
-// ranBeside reports whether two files may be of one server, and share more time than a rotation explains.
-func (c *counted) ranBeside(other *counted) bool {
-	const rotation = 60
-	var shared int64
-	for _, span := range c.steady {
-		shared += other.steady.Seconds(span.From, span.To)
-	}
-	return shared > rotation && (len(c.Asked) == 0 || len(other.Asked) == 0 || c.sharesServer(other))
-}
-
-func (c *counted) isOf(place string) bool {
-	slash := strings.LastIndex(place, "/") + 1
-	if !strings.HasPrefix(c.folder, cmp.Or(place[:slash], topFolder)) {
-		return false
-	}
-	for server := range c.Asked {
-		if server.Addr().String() == place[slash:] {
+// filesOf returns those that hold queries of a place.
+func filesOf(place string, files []*counted) []*counted {
+	folder, server := path.Split(place)
+	return slices.DeleteFunc(slices.Clone(files), func(file *counted) bool {
+		if file.Queries == 0 || file.folder != folder {
 			return true
 		}
-	}
-	return len(c.Asked) == 0 || place[slash:] == ""
+		for asked := range file.Asked {
+			if asked.Addr().String() == server {
+				return false
+			}
+		}
+		return len(file.Asked) > 0 && server != ""
+	})
 }
 
-// placesOf returns where each of some sources was loudest in the day up to a second. If no file has a source then,
-// only captures that are not divided into sites can speak for it.
-func placesOf(sources []netip.Addr, until int64, files []*counted) (places []string) {
-	if len(sources) == 0 {
-		return nil
+// atOnce counts those of some files that ran beside one, itself among them, for longer than a rotation explains.
+func (c *counted) atOnce(files []*counted) int {
+	const rotation = 60
+	if len(c.steady) == 0 {
+		return 1
 	}
+	middle := (c.steady[0].From + c.steady.End()) / 2
+	n := 1
+	for _, other := range files {
+		if other != c && other.steady.Seconds(middle-rotation, middle+rotation) == 2*rotation {
+			n++
+		}
+	}
+	return n
+}
+
+// captured returns the time in which all the places had all their captures.
+func (p Places) captured(files []*counted) capture.Coverage {
+	var all []keyset.Span
+	for place, atOnce := range p {
+		var own []keyset.Span
+		for _, file := range filesOf(place, files) {
+			own = append(own, file.steady...)
+		}
+		all = append(all, overlap(own, atOnce)...)
+	}
+	return overlap(all, len(p))
+}
+
+// overlap returns the time that lies in at least n of some spans.
+func overlap(spans []keyset.Span, n int) (shared capture.Coverage) {
+	changes := map[int64]int{}
+	for _, span := range spans {
+		changes[span.From]++
+		changes[span.To]--
+	}
+	var open int
+	var last int64
+	for _, at := range slices.Sorted(maps.Keys(changes)) {
+		if open >= n {
+			shared = append(shared, keyset.Span{From: last, To: at})
+		}
+		open, last = open+changes[at], at
+	}
+	return keyset.Merge(shared)
+}
+
+func (p Places) with(other Places) Places {
+	all := Places{}
+	maps.Copy(all, p)
+	for place, atOnce := range other {
+		all[place] = max(all[place], atOnce)
+	}
+	return all
+}
+
+func (p Places) String() string { return strings.Join(slices.Sorted(maps.Keys(p)), " and ") }
+
+// locate gives each jump without a place that in which it was loudest in its last day. If no file has it then, only
+// captures that are not divided into sites can speak for it.
+func locate(jumps []Jump, files []*counted) {
 	type sent struct {
+		*Jump
 		in, loudest   *counted
 		queries, most uint32
 	}
 	all := map[netip.Addr]*sent{}
-	for _, source := range sources {
-		all[source] = new(sent)
+	for i, jump := range jumps {
+		if len(jump.Places) == 0 {
+			all[jump.Address] = &sent{Jump: &jumps[i]}
+		}
 	}
 	eachCount(files, all, func(s *sent, file *counted, c *count) {
-		if int64(c.last) <= until-input.Day || int64(c.number)*slotSeconds > until {
+		if int64(c.last) <= s.At-input.Day || int64(c.number)*slotSeconds > s.At {
 			return
 		}
 		if s.in != file {
@@ -90,16 +142,11 @@ func placesOf(sources []netip.Addr, until int64, files []*counted) (places []str
 			s.loudest, s.most = file, s.queries
 		}
 	})
-	seen := map[*counted]bool{}
+	places := map[*counted]Places{nil: {topFolder: 1}}
 	for _, s := range all {
-		switch {
-		case seen[s.loudest]:
-		case s.loudest == nil:
-			places = append(places, topFolder)
-		default:
-			places = append(places, s.loudest.placeAmong(files))
+		if file := s.loudest; places[file] == nil {
+			places[file] = Places{file.place(): file.atOnce(filesOf(file.place(), files))}
 		}
-		seen[s.loudest] = true
+		s.Places = places[s.loudest]
 	}
-	return slices.Compact(slices.Sorted(slices.Values(places)))
 }

@@ -1,29 +1,33 @@
 package traffic
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/keyset"
 )
 
-// Standing is some saved jumps. Each lasts until its source is heard to be calm while the captures go on where it
-// jumped, since a source that fails at one site may send little or nothing to another.
-type Standing struct {
-	Sources []netip.Addr
-	// Places is nil if they were saved without.
-	Places []string
-	// First and Last are the seconds at which they were first and last saved.
-	First, Last int64
-	// Slight is set if they were no departure, which the gate may yet make of them. They last only while their places
-	// are not captured, or else all the sources that have come and gone would add up to one.
-	Slight bool
+// One rule ends a saved jump: its own source is heard to be calm, against the usual rate that was saved with it, while
+// the places of the jump are captured. Until then every search carries it on, whatever else it finds or lacks.
+
+// With returns a jump with all that another of the same source holds against it.
+func (j Jump) With(other Jump) Jump {
+	j.At, j.Places = max(j.At, other.At), j.Places.with(other.Places)
+	j.LacksSigner = j.LacksSigner || other.LacksSigner
+	j.UsualPerDay = min(cmp.Or(j.UsualPerDay, other.UsualPerDay), cmp.Or(other.UsualPerDay, j.UsualPerDay))
+	return j
 }
 
 // eachCount visits those of some sources.
 func eachCount[T any](files []*counted, of map[netip.Addr]*T, visit func(*T, *counted, *count)) {
+	if len(of) == 0 {
+		return
+	}
 	for _, file := range files {
 		for _, counts := range file.parts {
 			for i := range counts {
@@ -35,83 +39,98 @@ func eachCount[T any](files []*counted, of map[netip.Addr]*T, visit func(*T, *co
 	}
 }
 
-func union(a, b []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
-}
-
-// A hearing is what the captures have of one source. It has only the hours since the jumps were first saved.
+// A hearing is what the captures have of one source.
 type hearing struct {
 	count
-	byHour map[uint32]uint32
+	byHour map[int64]hourHeard
 }
 
-// isCalm reports whether it has signalled a signer since its jump was saved, or has asked at about the rate of the last
-// hours in which it was heard. A fetch that follows only a storm, or nothing, may have strayed from a site that is no
-// longer captured.
-func (h *hearing) isCalm(zone Zone) bool {
-	if int64(h.signalled) > zone.Standing.Last && zone.Signers != nil {
-		return true
-	}
-	hours := slices.Sorted(maps.Keys(h.byHour))
-	if len(hours) < 2 || int64(h.last) <= zone.Standing.Last {
-		return false
-	}
-	last := hours[len(hours)-1]
-	isLone := h.byHour[last] <= oneFetch && h.byHour[last-1] == 0
-	return !slices.ContainsFunc(hours[max(len(hours)-3, 0):], func(hour uint32) bool {
-		isBusy := h.byHour[hour] > oneFetch && h.byHour[hour-1] > 0
-		return h.byHour[hour] >= jumpFactor*h.byHour[last] || isLone && isBusy
-	})
+type hourHeard struct {
+	queries
+	last int64
 }
 
-// addUnheard carries on the standing jumps that the captures do not show to be over.
-func (j *Jumps) addUnheard(zone Zone, files []*counted) {
-	standing := zone.Standing
-	if j.Until < standing.Last || len(standing.Sources) == 0 {
-		return
+func (h *hearing) add(_ *counted, c *count) {
+	h.follow(c)
+	number := int64(c.last) / input.Hour
+	hour := h.byHour[number]
+	hour.add(c)
+	if hour.tries() > 0 {
+		h.byHour[number] = hourHeard{hour.queries, max(hour.last, int64(c.last))}
 	}
-	heard := map[netip.Addr]*hearing{}
-	for _, source := range standing.Sources {
-		heard[source] = &hearing{byHour: map[uint32]uint32{}}
+}
+
+// calmFactor is half of what makes a jump, so that a source which goes on as it did is not calm by chance.
+const calmFactor = jumpFactor / 2
+
+// follow brings a saved jump up to date, and reports whether it is over. Its source must have been heard twice since
+// it was last loud, and have been quiet in at least an hour that was captured in between.
+func (j *Jump) follow(h *hearing, zone Zone, captured capture.Coverage) (isOver bool) {
+	hasSigner := int64(h.signalled) > j.At && zone.Signers != nil
+	j.LacksSigner = zone.lacksSigner(h.signal) || j.LacksSigner && !hasSigner
+	usual := max(j.UsualPerDay/float64(input.Day), zone.leastRate())
+	isLoud := func(queries, from, to int64) bool {
+		return float64(queries) >= calmFactor*usual*float64(captured.Seconds(from, to))
 	}
-	for _, jump := range j.Jumps {
-		delete(heard, jump.Address)
-	}
-	eachCount(files, heard, func(h *hearing, _ *counted, c *count) {
-		h.follow(c)
-		if int64(c.last) > standing.First {
-			h.byHour[c.last/uint32(input.Hour)] += slices.Max(c.queries[:])
+	// quiet runs from the first fetch after the last loud hour to the latest, and between counts the later ones.
+	var quiet keyset.Span
+	var between int64
+	for _, number := range slices.Sorted(maps.Keys(h.byHour)) {
+		hour, end := h.byHour[number], (number+1)*input.Hour
+		isLoudIn := func(window int64) bool {
+			var queries int64
+			for back := range window / input.Hour {
+				queries += h.byHour[number-back].tries()
+			}
+			return queries >= calmFactor && isLoud(queries, end-window, end)
 		}
-	})
-	if standing.Places == nil {
-		standing.Places = placesOf(standing.Sources, standing.Last, files)
-		if standing.Slight {
-			standing.Places = slices.DeleteFunc(standing.Places, func(place string) bool { return place == topFolder })
+		switch {
+		case hour.last <= j.At:
+		case slices.ContainsFunc(windows[:], isLoudIn):
+			j.At = max(j.At, min(hour.last, zone.Now))
+			quiet, between = keyset.Span{}, 0
+		case quiet.From == 0:
+			quiet.From = hour.last
+		case captured.Seconds(end-input.Hour, end) == 0:
+			quiet.To = hour.last
+		default:
+			quiet.To, between = hour.last, between+hour.tries()
 		}
 	}
-	stopped := slices.IndexFunc(standing.Places, func(place string) bool {
-		return !slices.ContainsFunc(files, func(file *counted) bool {
-			return file.Queries > 0 && file.Covered.End() > max(standing.Last+1, j.Until-StaleAfter) && file.isOf(place)
-		})
-	})
-	if stopped >= 0 && j.Until > standing.Last+StaleAfter {
-		j.Notes = append(j.Notes, fmt.Sprintf("The saved jumps stand until the captures of %s go on.",
-			standing.Places[stopped]))
+	return !j.LacksSigner && captured.Seconds(quiet.From, quiet.To) >= input.Hour &&
+		!isLoud(between, quiet.From, quiet.To)
+}
+
+// addStanding carries on the saved jumps that the captures do not show to be over.
+func (j *Jumps) addStanding(zone Zone, files []*counted, provesCalm bool) {
+	standing, heard := slices.Clone(zone.Standing), map[netip.Addr]*hearing{}
+	locate(standing, files)
+	for _, jump := range standing {
+		heard[jump.Address] = &hearing{byHour: map[int64]hourHeard{}}
 	}
-	if stopped < 0 && standing.Slight {
-		return
+	eachCount(files, heard, (*hearing).add)
+	found := map[netip.Addr]int{}
+	for i, jump := range j.Jumps {
+		found[jump.Address] = i
 	}
-	carries := stopped >= 0
-	for _, source := range standing.Sources {
-		h := heard[source]
-		if h == nil {
-			continue
+	sound, captured := slices.DeleteFunc(slices.Clone(files), (*counted).isGarbled), map[string]capture.Coverage{}
+	stopped := Places{}
+	for _, jump := range standing {
+		key := fmt.Sprint(map[string]int(jump.Places))
+		if _, known := captured[key]; !known {
+			captured[key] = jump.Places.captured(sound)
 		}
-		if lacks := zone.lacksSigner(h.signal); stopped >= 0 || lacks || !h.isCalm(zone) {
-			j.Jumps, carries = append(j.Jumps, Jump{Address: source, LacksSigner: lacks}), true
+		isOver := jump.follow(heard[jump.Address], zone, captured[key])
+		if i, again := found[jump.Address]; again {
+			j.Jumps[i] = j.Jumps[i].With(jump)
+		} else if !isOver || !provesCalm {
+			j.Jumps = append(j.Jumps, jump)
+			if max(captured[key].End(), jump.At)+StaleAfter < j.Until {
+				maps.Copy(stopped, jump.Places)
+			}
 		}
 	}
-	if carries {
-		j.Places = union(j.Places, standing.Places)
+	if len(stopped) > 0 {
+		j.Notes = append(j.Notes, fmt.Sprintf("Saved jumps stand until all the captures of %s go on.", stopped))
 	}
 }

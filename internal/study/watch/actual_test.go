@@ -93,6 +93,10 @@ func TestOnlyALaterCaptureLiftsASavedJump(t *testing.T) {
 		t.Error("the same capture lifts it once there are more users")
 	}
 	f.capture("after", switchAt, 2*hour, map[string]int64{bank: hour + 60})
+	if !departs() {
+		t.Error("one later query lifts it once there are more users")
+	}
+	f.capture("after", switchAt, day, map[string]int64{bank: 6 * hour})
 	if departs() {
 		t.Error("a later capture does not lift it")
 	}

@@ -1,12 +1,16 @@
 package watch_test
 
 import (
+	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/watch"
 )
 
@@ -16,6 +20,16 @@ func (f *fixture) captureIn(name string, from, length int64, source string, gap 
 	f.capture(name, from, length, map[string]int64{campus: length/3 - 1, source: gap})
 }
 
+// post saves a round as a program would that has only its JSON.
+func (f *fixture) post(t *testing.T, round *watch.Round) error {
+	request := service.WatchRequest{}
+	must.Have(0, json.Unmarshal(must.Have(json.Marshal(round)), &request))
+	return f.Connect(func(_ context.Context, svc service.Service) error {
+		_, err := svc.SaveWatch(t.Context(), request)
+		return err
+	})
+}
+
 // departs saves a round, and reports whether that has a departure.
 func (f *fixture) departs(t *testing.T) bool {
 	round := must.Have(f.Look(t.Context()))
@@ -23,7 +37,7 @@ func (f *fixture) departs(t *testing.T) bool {
 	return !round.OK
 }
 
-func TestNoFoldersNameIsInterpreted(t *testing.T) {
+func TestFoldersThatDifferOnlyInDatesAreOnePlace(t *testing.T) {
 	testsize.Long(t)
 	for _, c := range []struct {
 		jumped, beside, calm string
@@ -33,7 +47,9 @@ func TestNoFoldersNameIsInterpreted(t *testing.T) {
 		{"10.0.1.5", "", "10.0.2.5", true},
 		{"north", "", "north-2", true},
 		{"europe/north", "europe/south", "europe/south", true},
-		{"europe/north/1", "europe/south/1", "europe/north/2", false},
+		{"europe/ams1", "", "europe/ams2", true},
+		{"north-20270106", "", "south-20270108", true},
+		{"2027/01/06/europe/north", "2027/01/06/europe/south", "2027/01/08/europe/north", false},
 	} {
 		f := watchingTraffic(t)
 		f.captureIn(c.jumped+"/a", switchAt, hour, bank, 60)
@@ -56,8 +72,10 @@ func TestAJumpThatWasSavedWithoutItsPlaceIsNotLiftedElsewhere(t *testing.T) {
 		f := watchingTraffic(t)
 		f.captureIn("north/a", switchAt, hour, bank, 60)
 		round := must.Have(f.Look(t.Context()))
-		round.Looks[0].Places = nil
-		must.Have(f.Save(round))
+		list := []byte(`["` + bank + `"]`)
+		round.Looks[0].Jumped, round.Looks[0].List = journal.Hash(list), list
+		round.Looks[0].Follows = 0
+		must.Have(0, f.post(t, round))
 		if isRotated {
 			f.forget("north/a")
 		}
@@ -71,7 +89,7 @@ func TestAJumpThatWasSavedWithoutItsPlaceIsNotLiftedElsewhere(t *testing.T) {
 }
 
 // The gate may come to weigh it against a narrower margin.
-func TestAJumpWithinTheLimitLastsUntilItsPlaceIsCaptured(t *testing.T) {
+func TestAJumpWithinTheLimitLastsUntilItsSourceIsCalm(t *testing.T) {
 	const phone = "2001:db8::1"
 	f := watchingTraffic(t)
 	f.captureIn("north/a", switchAt, hour, phone, 60)
@@ -84,6 +102,8 @@ func TestAJumpWithinTheLimitLastsUntilItsPlaceIsCaptured(t *testing.T) {
 		f.departs(t)
 	}
 	f.captureIn("north/b", switchAt+4*day, day, "2001:db8::2", 6*hour)
+	checkJumps(t, f.expect(t), phone+" Mobile 50")
+	f.captureIn("north/c", switchAt+5*day, day, phone, 6*hour)
 	checkJumps(t, f.expect(t))
 }
 

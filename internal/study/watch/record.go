@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/importer"
-	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/gate"
@@ -23,7 +22,7 @@ type record struct {
 	terms gate.Terms
 	// tags has the command's names of keys, and the run's of the others.
 	tags  map[string]string
-	jumps traffic.Standing
+	jumps standing
 	// sites holds the plan's, with the delays that each has at any time.
 	sites []keyset.Site
 	// saved has only the steps that are saved, and whole has them all.

@@ -3,13 +3,11 @@ package watch
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -20,24 +18,6 @@ import (
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
-
-// listOf returns the blob that keeps some jumps: their addresses, in the same order.
-func listOf(jumps []traffic.Jump) []byte {
-	addresses := make([]netip.Addr, len(jumps))
-	for i, jump := range jumps {
-		addresses[i] = jump.Address
-	}
-	list, _ := json.Marshal(addresses) // An address always encodes.
-	return list
-}
-
-func readList(ctx context.Context, svc service.Service, hash string) (addresses []netip.Addr, _ error) {
-	list, err := svc.Blob(ctx, hash)
-	if err == nil && (json.Unmarshal(list, &addresses) != nil || slices.Contains(addresses, netip.Addr{})) {
-		err = fault.BadInputf("a saved look names no list of jumps")
-	}
-	return addresses, err
-}
 
 // Review is a service.Reviewer. It weighs the saved jumps against the gate's margin.
 // It lifts no departure, or else any amendment that adds users or moves them could.
@@ -76,7 +56,7 @@ func reviewKept(
 		if lists[look.Jumped] != nil {
 			continue
 		}
-		lists[look.Jumped], err = readList(ctx, svc, look.Jumped)
+		lists[look.Jumped], err = readList(ctx, svc, look.Jumped, nil)
 		if err != nil {
 			return err
 		}
@@ -97,9 +77,9 @@ func reviewKept(
 	})
 	review.Jumps = map[string][]report.Departure{}
 	for i := 0; err == nil && i < len(looks); i++ {
-		var jumps []traffic.Jump
+		var jumps []savedJump
 		for _, address := range lists[looks[i].Jumped] {
-			jumps = append(jumps, traffic.Jump{Address: address})
+			jumps = append(jumps, savedJump{Jump: traffic.Jump{Address: address}})
 		}
 		t := Traffic{UsersAllowed: of.Margin.Allowed}
 		t.weigh(jumps, senders, of.Margin.Stranger)

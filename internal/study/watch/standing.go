@@ -1,46 +1,121 @@
 package watch
 
 import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
 	"context"
+	"encoding/json"
+	"errors"
+	"io"
 	"net/netip"
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/report"
 )
 
-// A look is news of a saved departure only if it has looked where that was found.
+// A look is news of a saved departure only if it has looked where that was found. So each look at the traffic carries
+// on all the jumps that stand, large or small, and takes the place of the looks that it has read.
 
-// standingJumps returns those of a run's departures in the traffic, or else of its latest look there.
-func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (standing traffic.Standing, _ error) {
-	for _, look := range run.Watch {
+// A savedJump keeps the terms by which it was weighed, so that no later ones make it lighter.
+type savedJump struct {
+	traffic.Jump
+	Users int64 `json:"users"`
+	// Allowed is nil in the lists of earlier releases, which have only addresses.
+	Allowed *int64 `json:"allowed"`
+}
+
+// standing is the jumps of a run after so many entries.
+type standing struct {
+	jumps   map[netip.Addr]savedJump
+	entries int
+	// list names the last that was saved.
+	list string
+}
+
+func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (standing, error) {
+	history, err := svc.Journal(ctx, run.Name)
+	if err != nil {
+		return standing{}, err
+	}
+	s := standing{jumps: map[netip.Addr]savedJump{}}
+	s.entries = 1 + max(slices.IndexFunc(history.Entries, func(e journal.Entry) bool { return e.Hash == run.Head }), 0)
+	var looks report.Watch
+	for _, entry := range history.Entries[:s.entries] {
+		if i := entry.Watch.Of(""); i >= 0 && entry.Watch[i].Follows > 0 {
+			looks, s.list = report.Watch{entry.Watch[i]}, entry.Watch[i].Jumped
+		} else if i >= 0 && looks != nil {
+			looks = append(looks, entry.Watch[i])
+		}
+	}
+	if looks == nil {
+		looks = run.Watch
+	}
+	for _, look := range looks {
 		if look.Jumped == "" {
 			continue
 		}
-		sources, err := readList(ctx, svc, look.Jumped)
+		var jumps []savedJump
+		addresses, err := readList(ctx, svc, look.Jumped, &jumps)
 		if err != nil {
-			return standing, err
+			return standing{}, err
 		}
-		standing.Sources, standing.Last = append(standing.Sources, sources...), max(standing.Last, look.At.Unix())
-		standing.Places, standing.Slight = append(standing.Places, look.Places...), look.Departures == nil
-	}
-	if standing.Sources == nil || standing.Slight {
-		return standing, nil
-	}
-	slices.SortFunc(standing.Sources, netip.Addr.Compare)
-	standing.Sources, standing.First = slices.Compact(standing.Sources), standing.Last
-	history, err := svc.Journal(ctx, run.Name)
-	for _, entry := range slices.Backward(history.Entries) {
-		if i := entry.Watch.Of(""); i >= 0 && entry.Watch[i].Departures != nil {
-			standing.First = min(standing.First, entry.Watch[i].At.Unix())
-		} else if i >= 0 && !entry.Watch[i].Unsure && entry.Watch[i].At.Unix() < standing.First {
-			break
+		for _, address := range addresses[min(len(jumps), len(addresses)):] {
+			jumps = append(jumps, savedJump{Jump: traffic.Jump{Address: address, At: look.At.Unix()}})
+		}
+		for _, jump := range jumps {
+			if was, known := s.jumps[jump.Address]; known {
+				jump = savedJump{was.With(jump.Jump), max(was.Users, jump.Users), cmp.Or(was.Allowed, jump.Allowed)}
+			}
+			s.jumps[jump.Address] = jump
 		}
 	}
-	return standing, err
+	return s, nil
+}
+
+// listOf returns the blob that keeps some jumps. It has their addresses, which are all that the gate reads, and then
+// the jumps themselves.
+func listOf(jumps []savedJump) []byte {
+	if len(jumps) == 0 {
+		return []byte(journal.NoJumps)
+	}
+	addresses := make([]netip.Addr, len(jumps))
+	for i, jump := range jumps {
+		addresses[i] = jump.Address
+	}
+	var list bytes.Buffer
+	packed := gzip.NewWriter(&list)
+	out := json.NewEncoder(packed)
+	_ = errors.Join(out.Encode(addresses), out.Encode(jumps), packed.Close()) // They encode, and a buffer takes all.
+	return list.Bytes()
+}
+
+// readList returns a list's addresses. It also reads its jumps, if it has those and they are wanted.
+func readList(
+	ctx context.Context, svc service.Service, hash string, jumps *[]savedJump,
+) (addresses []netip.Addr, _ error) {
+	const mostBytes = 1 << 30
+	list, err := svc.Blob(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	in := json.NewDecoder(bytes.NewReader(list))
+	if packed, err := gzip.NewReader(bytes.NewReader(list)); err == nil {
+		in = json.NewDecoder(io.LimitReader(packed, mostBytes))
+	}
+	err = in.Decode(&addresses)
+	if err == nil && jumps != nil {
+		err = in.Decode(jumps)
+	}
+	if err != nil && (addresses == nil || !errors.Is(err, io.EOF)) || slices.Contains(addresses, netip.Addr{}) {
+		return nil, fault.BadInputf("a saved look names no list of jumps")
+	}
+	return addresses, nil
 }
 
 // doubtUnasked keeps a round from lifting the departure of a server that it has not asked.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,10 +48,14 @@ type Owner struct {
 }
 
 func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
-	found, err := w.Traffic.Jumps(ctx, traffic.Zone{
+	zone := traffic.Zone{
 		Changes: w.record.changes(), TTL: w.record.plan.States()[w.record.phase(round.At)].TTL,
-		Signers: w.record.signers(round), Now: round.At.Unix(), Standing: w.record.jumps,
-	})
+		Signers: w.record.signers(round), Now: round.At.Unix(),
+	}
+	for _, saved := range w.record.jumps.jumps {
+		zone.Standing = append(zone.Standing, saved.Jump)
+	}
+	found, err := w.Traffic.Jumps(ctx, zone)
 	if err != nil {
 		return err
 	}
@@ -65,24 +70,38 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	t := &Traffic{
 		Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources), UsersAllowed: w.record.usersAllowed(),
 	}
-	t.weigh(found.Jumps, w.known.byName, w.record.MeanUsers())
+	list := t.weighAsSaved(found.Jumps, w.record.jumps, w.known.byName, w.record.MeanUsers())
 	if round.At.Unix()-found.Until > traffic.StaleAfter {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
 	look := report.Look{
-		At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures(), Places: found.Places,
-	}
-	// Only a later capture lifts a jump. One that ends no later may only have been weighed by other users or limits.
-	endsAlike := func(saved report.Look) bool {
-		return saved.Site == "" && saved.Departures != nil && saved.At.Equal(t.Until)
-	}
-	look.Unsure = look.Unsure || look.Departures == nil && slices.ContainsFunc(w.record.Watch, endsAlike)
-	round.jumped = listOf(found.Jumps)
-	if len(found.Jumps) == 0 { // So the gate can weigh it again even if it is posted.
-		look.Jumped = journal.Hash(round.jumped)
+		At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures(),
+		Jumped: journal.Hash(list), Follows: w.record.jumps.entries, List: list,
 	}
 	round.Traffic, round.Looks = t, append(round.Looks, look)
 	return found.Unread
+}
+
+// weighAsSaved weighs the jumps by the least favourable of the present terms and their saved ones, and lists them.
+func (t *Traffic) weighAsSaved(
+	found []traffic.Jump, saved standing, senders map[string]*records.Sender, stranger int64,
+) []byte {
+	present, jumps := t.UsersAllowed, make([]savedJump, len(found))
+	allowed := func(source netip.Addr) *int64 {
+		return new(min(present, *cmp.Or(saved.jumps[source].Allowed, &present)))
+	}
+	for i, jump := range found {
+		jumps[i] = savedJump{Jump: jump, Users: saved.jumps[jump.Address].Users}
+		t.UsersAllowed = min(t.UsersAllowed, *allowed(jump.Address))
+	}
+	// Users that several share stay with the one that had them.
+	slices.SortStableFunc(jumps, func(a, b savedJump) int { return cmp.Compare(b.Users, a.Users) })
+	t.weigh(jumps, senders, stranger)
+	for i, jump := range t.Jumps {
+		jumps[i] = savedJump{jump.Jump, jump.Users, allowed(jump.Address)}
+		jumps[i].Queries, jumps[i].Seconds = 0, 0
+	}
+	return listOf(jumps)
 }
 
 func (t *Traffic) departures() []report.Departure {
@@ -130,13 +149,13 @@ func (r *record) signers(round *Round) (tags []uint16) {
 	return tags
 }
 
-// weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the loudest.
-func (t *Traffic) weigh(jumps []traffic.Jump, senders map[string]*records.Sender, stranger int64) {
+// weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the first.
+func (t *Traffic) weigh(jumps []savedJump, senders map[string]*records.Sender, stranger int64) {
 	owners, counted := map[string]Owner{}, map[*records.Sender]bool{}
 	var behind records.Headcount
 	t.Jumps = []Jump{}
 	for _, found := range jumps {
-		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: stranger}}
+		jump := Jump{Jump: found.Jump, Resolver: records.Resolver{ID: found.Address.String(), Users: stranger}}
 		if known := senders[jump.ID]; known != nil {
 			jump.Resolver, jump.Registered = known.Resolver, true
 			jump.Users = 0
@@ -144,10 +163,13 @@ func (t *Traffic) weigh(jumps []traffic.Jump, senders map[string]*records.Sender
 				jump.Users, counted[known] = behind.Add(known.Served), true
 			}
 		}
+		jump.Users = max(jump.Users, found.Users)
 		t.Jumps, t.Users = append(t.Jumps, jump), t.Users+jump.Users
 		owners[jump.Owner] = Owner{jump.Owner, owners[jump.Owner].Sources + 1, owners[jump.Owner].Users + jump.Users}
 	}
-	slices.SortStableFunc(t.Jumps, func(a, b Jump) int { return cmp.Compare(b.Users, a.Users) })
+	slices.SortFunc(t.Jumps, func(a, b Jump) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), a.Address.Compare(b.Address))
+	})
 	t.Owners = slices.AppendSeq([]Owner{}, maps.Values(owners))
 	slices.SortFunc(t.Owners, func(a, b Owner) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.Owner, b.Owner))

@@ -38,8 +38,9 @@ type Watcher struct {
 
 	record *record
 	known  directory
-	// saved holds the looks of the last round that was saved.
-	saved report.Watch
+	// saved holds the looks of the last round that was saved, and savedAt is its time.
+	saved   report.Watch
+	savedAt time.Time
 }
 
 // A Round is one look at every server, and at the traffic.
@@ -62,9 +63,6 @@ type Round struct {
 	Notes  []string `json:"notes"`
 	// BadCapture is the error of a file that could not be read.
 	BadCapture error `json:"-"`
-
-	// jumped is the list that is saved with the look at the traffic.
-	jumped []byte
 }
 
 func (r *Round) notef(format string, args ...any) {
@@ -129,41 +127,41 @@ func (r *Round) addAnswers(answers []Answer) {
 // Jumps may come to matter later, so the first are news too, and other ones once an hour.
 func (w *Watcher) IsNews(round *Round) bool {
 	return slices.ContainsFunc(round.Looks, func(look report.Look) bool {
-		i := w.record.Watch.Of(look.Site)
-		if i < 0 {
+		i, stand := w.record.Watch.Of(look.Site), w.record.jumps
+		otherJumps := look.Site == "" && look.Jumped != stand.list
+		if i < 0 || otherJumps && (len(stand.jumps) == 0 || round.At.Sub(w.savedAt) >= time.Hour) {
 			return true
 		}
 		saved := w.record.Watch[i]
-		otherJumps := look.Site == "" && journal.Hash(round.jumped) != saved.Jumped &&
-			(look.At.Sub(saved.At) >= time.Hour || saved.Jumped == journal.Hash(listOf(nil)))
 		return !slices.ContainsFunc(w.saved, look.Equal) && look.Replaces(saved) &&
-			(!look.DepartsLike(saved) || otherJumps || look.At.Sub(saved.At) >= 24*time.Hour)
+			(!look.DepartsLike(saved) || look.At.Sub(saved.At) >= 24*time.Hour)
 	})
 }
 
-// ErrOvertaken says that a step or an amendment came during a round, which must then be made again.
+// ErrOvertaken says that a step, an amendment or other jumps came during a round, which must then be made again.
 var ErrOvertaken = errors.New("the record changed while the root was held against it")
 
 // Save enters a round in the run's journal, and returns what then stands there.
-func (w *Watcher) Save(round *Round) (standing report.Watch, _ error) {
+func (w *Watcher) Save(round *Round) (stands report.Watch, _ error) {
 	err := w.Connect(func(ctx context.Context, svc service.Service) error {
 		looks := slices.Clone(round.Looks)
 		var blobs [][]byte
-		if round.jumped != nil {
-			looks[looks.Of("")].Jumped, blobs = journal.Hash(round.jumped), [][]byte{round.jumped}
+		if i := looks.Of(""); i >= 0 { // The list may be too long for a request.
+			looks[i].List, blobs = nil, [][]byte{looks[i].List}
 		}
 		run, err := service.SendingFirst(ctx, svc, blobs, func() (journal.Run, error) {
 			return svc.SaveWatch(ctx, service.WatchRequest{Run: w.Run, Of: round.Of, Looks: looks})
 		})
 		if err == nil {
-			standing, w.saved = run.Watch, round.Looks
+			stands = run.Watch
+			w.saved, w.savedAt = round.Looks, round.At
 		}
 		return err
 	})
 	if fault.CodeOf(err) == journal.ErrStale.Code {
 		err = ErrOvertaken
 	}
-	return standing, err
+	return stands, err
 }
 
 // DiffersFrom reports whether a round has anything to say that an earlier one did not.

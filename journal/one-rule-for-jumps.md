@@ -1,0 +1,26 @@
+# One rule ends a saved jump
+
+**Problem.** A look stood for all of its jumps at once, with one time, one weight and one set of places. The journal let any later-dated good look lift it, and only `watch` checked the sources. [Three rounds of patches](bugs/looks-elsewhere-lifted-departures.md) left [seven ways](bugs/saved-jumps-were-lost.md) to lose a jump.
+
+**Decision.** A jump is kept by its source, with its time, places, usual rate, users and limit. It ends only when that source is heard twice, and is quiet against the saved rate for an hour in which its places were captured. Each look carries on all other jumps and says which entries it has read. The journal refuses one that has missed a jump, and lets no other kind of look take its place.
+
+| Option | Outcome |
+|---|---|
+| Let the journal compare the places of two looks | Not built. It reads no lists, so it would still know nothing of the sources. |
+| Save only what is new, and what has ended | Not built. The gate would fold every list, and the report could not show a departure without it. |
+| Keep both of two racing looks | Not built. Two small lists can be a departure together. The later is refused, and `watch` looks again. |
+| Lift a jump by a signal of a signer | Removed. A resolver that cannot receive the key set has the key, and fails all the same. |
+| Drop a small jump once its place is captured | Removed. The gate can make a departure of it later. |
+| The first subfolder as the place | Removed. `eu/ams1` and `eu/ams2` were one. The whole path now counts, less its dates, and with the number of captures that ran at once. |
+| The watched folder's own name in the place | Rejected. Moving the captures would cost a reason. |
+
+**Wrong guesses.** The first version added up a source's counts before it took the larger of UDP and TCP, so a fetch over both counted twice. The second counted queries from hours in which the place was not captured against the hours in which it was. Each kept a repaired source's jump, and the seeded test found both.
+
+**Cost.**
+- A source that jumps and then vanishes counts for good. Enough of those need a reason.
+- So does a busy, sound source whose jump was saved without captures from before the step.
+- Folders that are numbered, or dated without a year first, are different places.
+- A calm capture that was saved before an older jump lifts that only when it is watched again.
+- The list has more for each source, so it is compressed. The gate reads only its addresses.
+
+**What cannot be told.** Two sites with one address, in the same subfolder and never there at once, give the same input as one site. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.
