@@ -207,7 +207,7 @@ func (r Run) Stopped() error {
 				"under a release with a later model, `rollcall amend --new-model` lets the run go on")
 	case r.AwaitsMemory():
 		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).
-			WithFix("it needs %s, and goes on by itself once a running cluster has that; "+
+			WithFix("on a cluster it needs %s, and then goes on by itself; "+
 				"what was saved is kept, and `rollcall rehearse`, `step` or `amend` resumes it", r.Outgrown.more())
 	case r.Halted != "":
 		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).

@@ -121,6 +121,9 @@ func (m *Memo[K, V]) Replace(key K, value V) {
 // Forget drops the value for a key.
 func (m *Memo[K, V]) Forget(key K) { m.remove(key, nil) }
 
+// Empty drops all values that are loaded.
+func (m *Memo[K, V]) Empty() { m.places.Empty() }
+
 func (m *Memo[K, V]) entry(key K) *entry[V] {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/must"
@@ -78,4 +79,17 @@ func TestAWorkerDropsTheCachesOfEarlierShardsAndGoesOn(t *testing.T) {
 		}
 		order = link.Order{Inputs: order.Inputs, Rebuild: &rebuild}
 	}
+
+	_, conductor := w.computations.open(order)
+	held := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 0))
+	conductor.job.prepared.Store(new(weak.Make(held)))
+	for shard := range shards {
+		must.Have(held.Block(t.Context(), shares, rebuild.Phase, shard))
+	}
+	laden := liveBytes()
+	w.shed(&try{computation: conductor})
+	if freed := laden - liveBytes(); freed < (withHistories-without)/2 {
+		t.Errorf("while a play holds the job, only %d bytes of %d are freed", freed, withHistories-without)
+	}
+	runtime.KeepAlive(held)
 }

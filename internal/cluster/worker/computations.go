@@ -55,6 +55,21 @@ type job struct {
 	laden atomic.Bool
 }
 
+// inUse returns what prepared finds, or nil.
+func (j *job) inUse() *engine.Job {
+	if prepared := j.prepared.Load(); prepared != nil {
+		return prepared.Value()
+	}
+	return nil
+}
+
+// dropScenes is for memory that is short. A play holds on to its engine.Job, so that forgetting that frees nothing.
+func (j *job) dropScenes() {
+	if used := j.inUse(); used != nil {
+		used.DropScenes()
+	}
+}
+
 // A computation carries out one order for one range.
 type computation struct {
 	*link.Assign

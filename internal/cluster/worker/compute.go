@@ -106,10 +106,8 @@ func (w *Worker) carryOut(ctx context.Context, t *try) error {
 }
 
 func (w *Worker) prepare(ctx context.Context, c *computation) (*engine.Job, error) {
-	if earlier := c.job.prepared.Load(); earlier != nil {
-		if job := earlier.Value(); job != nil {
-			return job, nil
-		}
+	if job := c.job.inUse(); job != nil {
+		return job, nil
 	}
 	job, err := w.jobs.Get(ctx, c.Inputs)
 	c.job.prepared.Store(new(weak.Make(job)))

@@ -153,6 +153,9 @@ func (w *Worker) follow(s *seat, order link.Order, cue *troupe.Cue) (answer *tro
 			s.unload() // The guard measures as soon as the try has ended.
 			w.computations.standAside(s.computation)
 		}
+		if errors.Is(context.Cause(ctx), memory.ErrInterrupted) {
+			s.job.dropScenes()
+		}
 		return err
 	})
 	switch {

@@ -76,6 +76,7 @@ func (w *Worker) withinBudget(ctx context.Context, c *computation, d diet) (answ
 
 // shed drops what a try that has failed was using. If its piece alone had filled the memory, the next is smaller.
 func (w *Worker) shed(t *try) {
+	t.job.dropScenes()
 	w.jobs.Forget(t.Inputs)
 	t.job.prepared.Store(nil)
 	laden := t.job.laden.Swap(false)
