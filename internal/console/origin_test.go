@@ -67,7 +67,7 @@ func TestARunThatDoesNotSayWhatItStandsForGetsNoLabel(t *testing.T) {
 func TestAScreenIsNoGoAndAnAmendedRunLosesItsLabel(t *testing.T) {
 	cluster := servicetest.Eager{Cluster: servicetest.New()}
 	run := rehearse(t, cluster.Cluster, "first", stormPlan+"limits: {users_failing: 1%}", stormPopulation)
-	base := must.Have(sweep.BaseOf(must.Have(jobs.Plan(t.Context(), cluster, run.Plan)),
+	base := must.Have(sweep.BaseOf(t.Context(), must.Have(jobs.Plan(t.Context(), cluster, run.Plan)),
 		must.Have(jobs.Manifest(t.Context(), cluster, run.Population)), 0))
 	runner := &sweep.Runner{Service: cluster, Name: "s", Seeds: []uint64{1}, InFlight: 1}
 	outcomes := must.Have(runner.Screen(t.Context(), must.Have(base.Variants(sweep.Grid{}, 1))))

@@ -98,7 +98,7 @@ func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Pl
 	if err != nil {
 		return nil, err
 	}
-	return sweep.BaseOf(planned, manifest, run.Past())
+	return sweep.BaseOf(ctx, planned, manifest, run.Past())
 }
 
 func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, error) {

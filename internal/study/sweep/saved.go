@@ -1,20 +1,25 @@
 package sweep
 
 import (
+	"context"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
 // BaseOf is ReadBase for the inputs of a saved run. Its population has no files, and so cannot be varied.
 // No variant may change the past of the steps that have really been performed.
-func BaseOf(p *plan.Plan, m *population.Manifest, performed int) (*Base, error) {
+// It makes variants only within the memory of the work that ctx belongs to.
+func BaseOf(ctx context.Context, p *plan.Plan, m *population.Manifest, performed int) (*Base, error) {
 	text, err := p.YAML()
 	if err != nil {
 		return nil, err
 	}
 	b, err := newBase(p, text, &population.Population{Manifest: m})
 	b.saved, b.performed = p, performed
+	b.room = func() error { return memory.Room(ctx, input.LoadedBytes(text)) }
 	return b, err
 }
 

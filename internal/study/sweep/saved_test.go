@@ -1,11 +1,14 @@
 package sweep
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/plan"
 )
 
@@ -77,9 +80,18 @@ func TestASavedRunKeepsItsPastAndSaysWhatNeedsItsFiles(t *testing.T) {
 		{0, "start=2026-12-01", "rollcall sweep"},
 		{0, "groups.a.count=1", "rollcall sweep"},
 	} {
-		_, err := must.Have(BaseOf(p, nil, c.performed)).Variants(Grid{Fields: []Axis{must.Have(ParseAxis(c.axis))}}, 1)
+		_, err := must.Have(BaseOf(t.Context(), p, nil, c.performed)).Variants(Grid{Fields: []Axis{must.Have(ParseAxis(c.axis))}}, 1)
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", c.axis, err, c.want)
 		}
+	}
+}
+
+func TestASavedRunMakesNoVariantOnceItsWorkIsInterrupted(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	base := must.Have(BaseOf(ctx, must.Have(plan.Parse("plan.yaml", []byte(servicetest.Plan))), nil, 0))
+	interrupt()
+	if _, err := base.Variants(Grid{}, 1); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }
