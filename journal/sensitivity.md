@@ -48,4 +48,4 @@ Since [two loads could cancel out](bugs/cancelling-loads-hid-what-a-go-rests-on.
 
 We took the third. A rehearsal of a part takes about 1.3 s, against 17 s. It found the same three turns as the second, and the 33 that it called minor were all a `go` and within chance there. Like the screen, it trusts a thinned part to stand for its group.
 
-It saves nothing where overload is played. With the example's own capacities one rehearsal of the `go` takes 250 s, so we estimate 9,000 s for the first design and 25,000 s for the other two. Neither was run. Rehearsing each without drops, and playing only those whose load differs from the run's, was not built: the cut-offs [seldom stay the same](needless-work.md), and any tolerance could hide the end of a thin `go`.
+It saves nothing where overload is played. With the example's own capacities one rehearsal of the `go` takes 250 s, so we estimate 9,000 s for the first design and 25,000 s for the other two. Neither was run. Under model 8 that rehearsal took 177 s, and a study with `--timeout 60s` ended on time, still in its screen. Rehearsing each without drops, and playing only those whose load differs from the run's, was not built: the cut-offs [seldom stay the same](needless-work.md), and any tolerance could hide the end of a thin `go`.

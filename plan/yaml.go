@@ -8,6 +8,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // YAML writes the plan as a file for people to edit.
@@ -25,7 +26,7 @@ func toYAML(value any) ([]byte, error) {
 		return nil, err
 	}
 	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	if err := yaml.Unmarshal(input.AsYAML(data), &document); err != nil {
 		return nil, fmt.Errorf("writing YAML: %w", err)
 	}
 	restyle(document.Content[0], 0)

@@ -292,3 +292,24 @@ func TestADryRunComparesOnlyTheGroupsThatDiffer(t *testing.T) {
 		t.Errorf("a change of all gives %v", err)
 	}
 }
+
+func TestAPlanWhoseOutagesNeverFitIsRefused(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	debug.SetMemoryLimit(64 << 20)
+	text := servicetest.Plan + "sites:\n"
+	for site := range 64 {
+		text += fmt.Sprintf("- name: s%d\n  outages:\n", site)
+		for i := range 150 {
+			text += fmt.Sprintf("  - {from: %ds, for: 1s}\n", 9000*i+2*site)
+		}
+	}
+	request := rehearsal("r")
+	request.Plan = servicetest.Text(text)
+	_, mux := mounted()
+	got := ask(mux, pki.Operator, postText(t.Context(), "/v1/runs", string(must.Have(json.Marshal(request)))))
+	if got.Code != http.StatusConflict || !strings.Contains(got.Body.String(), "budget of 64 MiB") {
+		t.Errorf("got %d %.300s", got.Code, got.Body)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
 )
 
 // Up to these sizes, a write's documents and population take too little memory to be made to wait, or to be refused.
@@ -74,6 +75,18 @@ func (d draft) isLarge() bool {
 		items += g.Rows
 	}
 	return items > smallItems
+}
+
+// scheduleBytes is about what a job takes to know the state of every site between any two of their outages.
+func (d draft) scheduleBytes() int64 {
+	const siteBytes = 150
+	outages := map[plan.Outage]bool{}
+	for _, site := range d.plan.Sites {
+		for _, outage := range site.Outages {
+			outages[outage] = true
+		}
+	}
+	return int64(len(outages)*len(d.plan.Sites)) * siteBytes
 }
 
 // withCaches calls bind, unless the budget cannot hold the shared caches of the draft's inventory.

@@ -165,7 +165,14 @@ func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft,
 
 // outline checks the population against the plan, and sums up both for the ledger.
 func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outline, error) {
-	return inTurn(ctx, l.turns, d.isLarge(), func(ctx context.Context) (journal.Outline, error) {
+	within, large, bytes := inTurn[journal.Outline], d.isLarge(), d.scheduleBytes()
+	if bytes > smallTreeBytes {
+		within, large = guarded, true
+	}
+	return within(ctx, l.turns, large, func(ctx context.Context) (journal.Outline, error) {
+		if err := memory.Room(ctx, bytes); err != nil {
+			return journal.Outline{}, err
+		}
 		job, err := l.checkedJob(ctx, d, seed)
 		if err != nil {
 			return journal.Outline{}, err

@@ -479,6 +479,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [plain-cache-fetched-unasked](plain-cache-fetched-unasked.md) | A cache without validation fetched the key set unasked |
 | [plain-cache-replays-were-blind](plain-cache-replays-were-blind.md) | The replays of a large plain cache missed its luck |
 | [plain-judge-lacked-the-twin](plain-judge-lacked-the-twin.md) | The plain judge did not look behind excepted causes |
+| [plan-of-many-outages-outgrew-a-replica](plan-of-many-outages-outgrew-a-replica.md) | A plan with many outages took a replica far over its budget |
 | [planner-changed-a-colleagues-run](planner-changed-a-colleagues-run.md) | A planner replaced a colleague's study, or resumed their cancelled run |
 | [planner-reached-other-runs](planner-reached-other-runs.md) | A planner reached other people's runs |
 | [planners-refusal-was-not-final](planners-refusal-was-not-final.md) | A planner's refusal did not settle their earlier copy |

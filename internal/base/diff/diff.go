@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // A Value is one that differs. Was or Is is empty where a document lacks it.
@@ -26,6 +28,7 @@ func (v Value) String() string {
 // each that only one has, by its place there.
 func Documents(before, after []byte) ([]Value, error) {
 	var was, is yaml.Node
+	before, after = input.AsYAML(before), input.AsYAML(after)
 	if err := cmp.Or(yaml.Unmarshal(before, &was), yaml.Unmarshal(after, &is)); err != nil {
 		return nil, fmt.Errorf("comparing documents: %w", err)
 	}

@@ -65,7 +65,7 @@ func (d *Document) Err() error {
 
 func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 	var root *yaml.Node
-	decoder := yaml.NewDecoder(Text(bytes.NewReader(joinSurrogates(data))))
+	decoder := yaml.NewDecoder(Text(bytes.NewReader(AsYAML(data))))
 	for {
 		var document yaml.Node
 		switch err := decoder.Decode(&document); {
@@ -90,10 +90,15 @@ func parse(file string, data []byte) (*yaml.Node, *fault.Error) {
 // jsonEscape matches each escape in turn, so that an escaped backslash does not start another.
 var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\.`)
 
-// joinSurrogates spells out the one thing in JSON that YAML lacks: a character escaped as a UTF-16 pair.
-func joinSurrogates(data []byte) []byte {
+// AsYAML readies JSON for a parser of YAML, and leaves all else. It spells out the one thing that YAML lacks:
+// a character escaped as a UTF-16 pair.
+func AsYAML(data []byte) []byte {
 	if !json.Valid(data) {
 		return data
+	}
+	// Without the marker the whole object might be a key, so the parser would hold all its tokens until it ends.
+	if data[0] == '{' {
+		data = append([]byte("--- "), data...)
 	}
 	return jsonEscape.ReplaceAllFunc(data, func(escape []byte) []byte {
 		var character string

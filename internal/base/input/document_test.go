@@ -3,6 +3,7 @@ package input
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -78,4 +79,17 @@ func TestReadFileRefusesPastItsLimit(t *testing.T) {
 		data, err := ReadFile(path, 1<<20)
 		return int64(len(data)), err
 	}, map[string]string{path: "limit of 1 MiB", path + "-not": "no such file"})
+}
+
+func TestJSONOnOneLineTakesLittleMoreThanItsTree(t *testing.T) {
+	text := []byte(`{"list":[` + strings.Repeat(`{"from":"1d","for":"1s"},`, 20_000) + "{}]}")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if err := Load("large.json", text).Err(); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	if taken := int64(after.TotalAlloc - before.TotalAlloc); taken > 2*LoadedBytes(text) {
+		t.Errorf("it took %d MiB, and the estimate is %d", taken>>20, LoadedBytes(text)>>20)
+	}
 }
