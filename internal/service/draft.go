@@ -165,7 +165,8 @@ func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft,
 
 // outline checks the population against the plan, and sums up both for the ledger.
 func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outline, error) {
-	within, large, bytes := inTurn[journal.Outline], d.isLarge(), d.scheduleBytes()
+	within, large := inTurn[journal.Outline], d.isLarge()
+	bytes := d.scheduleBytes()
 	if bytes > smallTreeBytes {
 		within, large = guarded, true
 	}

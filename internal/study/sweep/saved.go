@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"context"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
