@@ -109,9 +109,14 @@ func datesOf(runs []run) Dates {
 			joined = append(joined, r)
 		}
 	}
-	slices.SortFunc(joined, func(a, b run) int { return cmp.Compare(b.last, a.last) })
+	return datesApart(joined)
+}
+
+// datesApart is datesOf for runs of which no two join.
+func datesApart(runs []run) Dates {
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(b.last, a.last) })
 	out, previous := make([]byte, 0, 64), int64(0)
-	for _, r := range joined {
+	for _, r := range runs {
 		out = binary.AppendVarint(appendGap(out, r.last-previous), (r.last-r.first)/day)
 		previous = r.last
 	}
@@ -158,17 +163,24 @@ func (d Dates) without(other Dates) Dates {
 	case d == "" || other == "":
 		return d
 	}
-	runs := d.appendRuns(make([]run, 0, 16))
-	for _, gone := range other.appendRuns(make([]run, 0, 16)) {
-		for i, r := range runs {
-			if r.first <= gone.last && gone.first <= r.last && timeOfDay(r.first-gone.first) == 0 {
-				runs[i].last = gone.first - day
-				runs = append(runs, run{gone.last + day, r.last})
+	left, gone := make([]run, 0, 16), other.appendRuns(make([]run, 0, 16))
+	for _, r := range d.appendRuns(make([]run, 0, 16)) { // Both go from the latest back.
+		for len(gone) > 0 && gone[0].first > r.last {
+			gone = gone[1:]
+		}
+		for i := 0; i < len(gone) && gone[i].last >= r.first; i++ {
+			if g := gone[i]; g.first <= r.last && timeOfDay(r.last-g.last) == 0 {
+				if g.last < r.last {
+					left = append(left, run{g.last + day, r.last})
+				}
+				r.last = g.first - day
 			}
 		}
-		runs = slices.DeleteFunc(runs, func(r run) bool { return r.first > r.last })
+		if r.first <= r.last {
+			left = append(left, r)
+		}
 	}
-	return datesOf(runs)
+	return datesApart(left)
 }
 
 // upTo leaves out all moments after one.
@@ -177,7 +189,7 @@ func (d Dates) upTo(at int64) Dates {
 	for i, r := range runs {
 		runs[i].last = min(r.last, at-timeOfDay(at-r.first))
 	}
-	return datesOf(runs)
+	return datesApart(runs)
 }
 
 func (d Dates) sharedWith(other Dates) Dates { return d.without(d.without(other)) }

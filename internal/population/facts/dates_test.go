@@ -12,14 +12,16 @@ func TestDatesHaveOneFormHoweverTheyWereGathered(t *testing.T) {
 	for range 2000 {
 		first, adds := (r.Int64N(40)-5)*day+r.Int64N(2)*3600, r.IntN(2) == 0
 		last := first + r.Int64N(5)*day
-		if adds {
-			dates = dates.with(daily(first, last))
+		other := (r.Int64N(40)-5)*day + r.Int64N(3)*3600
+		if change := daily(first, last).with(on(other)); adds {
+			dates = dates.with(change)
 		} else {
-			dates = dates.without(daily(first, last))
+			dates = dates.without(change)
 		}
 		for at := first; at <= last; at += day {
 			moments[at] = adds
 		}
+		moments[other] = adds
 		want, latest := Dates(""), noDate
 		for at, has := range moments {
 			if has {
