@@ -86,17 +86,18 @@ func (d *drawing) numberOf(field int, r ref) int64 {
 
 // riskyFrom returns from when a change is risky, or keyset.Never. Any is while a key is revoked during a hold-down, if
 // an owner repairs the resolver: it may first see that on the day of the change, and the owner's wait begins only then.
+// With a helper, any is while a key is revoked: the resolver may see that just before the helper would have saved it.
 func (d *drawing) riskyFrom(field int, c shift) int64 {
 	if d.isRisky(field, c) {
 		return c.gap.From
 	}
-	t := d.roster.timeline
-	if d.recipe[value.RepairAfter] == 0 || !d.tracksKeys() {
+	t, hasHelper := d.roster.timeline, d.anchorRefresh() != AnchorRefresh{}
+	if d.recipe[value.RepairAfter] == 0 && !hasHelper || !d.tracksKeys() {
 		return keyset.Never
 	}
 	for _, set := range t.Sets[t.SetAt(c.gap.From):] {
 		heldDown := t.Sets[t.SetAt(set.From-d.software().HoldDown(set.TTL)-set.TTL)].Published
-		if set.Revoked != 0 && set.Published&heldDown == 0 {
+		if set.Revoked != 0 && (hasHelper || set.Published&heldDown == 0) {
 			return max(set.From, c.gap.From)
 		}
 	}

@@ -267,6 +267,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [help-before-bad-news](help-before-bad-news.md) | An amendment that comes before the bad news needs no reason |
 | [help-hidden-by-other-amendments](help-hidden-by-other-amendments.md) | Other amendments hide help that came before the bad news |
 | [helper-dropped-newer-key](helper-dropped-newer-key.md) | A helper behind a frozen site dropped a newer key |
+| [helper-hid-a-change-before-a-revocation](helper-hid-a-change-before-a-revocation.md) | A helper hid a change that came just before a revocation |
 | [helper-kept-a-revoked-key](helper-kept-a-revoked-key.md) | A helper kept a revoked key |
 | [histories-overshot-the-budget](histories-overshot-the-budget.md) | A shared cache's history overshot the budget before the guard saw it |
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |

@@ -32,6 +32,21 @@ steps:
 	}
 }
 
+// While its clock is wrong it does not see the revocation, and its helper gives it the new key. If the clock is put
+// right just before, it loses its only anchor first, and the helper leaves that alone.
+func TestAChangeInAGapMayShowARevocationBeforeAHelperRuns(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), "110d", "{publish: [A], sign: [A]}", "{id: publish, at: 6d, publish: [B]}, "+
+		"{id: switch, at: 50d, sign: [B]}, {id: revoke, at: 50d1h, revoke: [A]}, {id: remove, at: 80d, remove: [A]}, "+
+		"{id: later, at: 101d}")
+	const people = "groups: [{name: g, count: 1, anchor_refresh: {every: 7d}, offline: [{at: 50d, for: 1d}], " +
+		"settings_before: [{%s, clock_offset: -30d}]}]"
+	_, exact := verdictsOf(t, text, fmt.Sprintf(people, "at: 45d, changed_by: 45d1s"))
+	_, gap := verdictsOf(t, text, fmt.Sprintf(people, "at: 1d, changed_by: 100d"))
+	if was, is := exact["later"][0].Verdict, gap["later"][0].Verdict; was != verdict.Fails || is == verdict.Validates {
+		t.Errorf("with the day of the change its verdict is %v, and with a gap %v", was, is)
+	}
+}
+
 // Without TCP it does not see the revocation. So that comes with the change, and its owner's wait begins only then.
 func TestAChangeInAGapMayShowAnEarlyRevocationLate(t *testing.T) {
 	text := fmt.Sprintf(propertyPlan, date(0), "70d", "{publish: [A], sign: [A]}", "{id: publish, at: 6d, publish: [B]}, "+
