@@ -133,7 +133,7 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 	s.Text = fold(s.Text)
 	s.plainID = s.Text
 	if strings.Contains(s.Text, "xn--") {
-		s.plainID = population.PlainID(s.Text + ".") // With a dot, even one label counts as a host name.
+		s.plainID = cmp.Or(population.PlainID(s.Text+"."), s.Text) // With a dot, one label counts as a host name.
 	} else if strings.Contains(s.Text, ":") {
 		s.plainID = population.PlainID(s.Text)
 	}
