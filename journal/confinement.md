@@ -22,6 +22,8 @@ talks to a journal. One that must show a result or stop other programs gets 5 s.
 - A guard needs a collection or two to act. A zone of 100 MB had taken 273 MiB by then, so a file's size is asked first.
 - A backup under a budget of 16 KiB was refused for the program's own memory. The first 12 MiB are now spared.
 - The console's ranking was stopped although it fitted. It was encoded whole to be weighed, which nobody had noticed.
+- A `watch --once` that was stopped within its captures printed "no departure" for the rest, and a command that was left
+  behind printed no error under `--json`. The old guard had dropped the result and kept the streams. Both are as before.
 
 **What is left.** With 64 MiB, a command has mapped 70 to 130 MiB by the time that it is stopped. A request cannot be left
 behind, so code that ignores its context must ask for room first. A request that never fits and has no line gets 503.

@@ -7,6 +7,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -90,7 +91,7 @@ func (a *app) fail(err error) int {
 	go func() {
 		defer close(told)
 		a.notef("rollcall: %v", err)
-		if a.json && !a.stuck.Load() && !a.printed.Swap(true) {
+		if a.json && !a.printed.Swap(true) {
 			_ = a.printJSON(map[string]any{"error": fault.From(err)}) // The exit code still tells.
 		}
 	}()
@@ -107,6 +108,9 @@ func (a *app) fail(err error) int {
 
 // print writes a command's result: document under --json, and otherwise what view draws.
 func (a *app) print(document any, view func(*screen)) error {
+	if a.stuck.Load() { // Its error is the result.
+		return context.Canceled
+	}
 	if a.json {
 		return a.printJSON(document)
 	}

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"runtime"
 	"runtime/debug"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
@@ -32,4 +35,18 @@ func TestWorkThatIgnoresItsContextIsHeldToTheBudget(t *testing.T) {
 			t.Errorf("with a write sent %t, got %v", sent, err)
 		}
 	}
+}
+
+func TestACommandThatIsLeftBehindPrintsOnlyItsError(t *testing.T) {
+	var stdout bytes.Buffer
+	a := &app{stdout: &stdout, stderr: io.Discard, json: true}
+	a.stuck.Store(true)
+	if a.print("late", nil) == nil || stdout.Len() > 0 {
+		t.Errorf("it printed %s", &stdout)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if code := a.fail(context.DeadlineExceeded); code != 4 || !strings.Contains(stdout.String(), `"error"`) {
+			t.Errorf("exit code %d, with %s", code, &stdout)
+		}
+	})
 }

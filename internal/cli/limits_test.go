@@ -164,7 +164,10 @@ func TestEveryCommandKeepsToItsTimeoutAndBudget(t *testing.T) {
 				"XDG_CACHE_HOME="+child.Dir)
 			var stderr bytes.Buffer
 			child.Stderr = &stderr
-			err := child.Run()
+			stdout, err := child.Output()
+			if err != nil && bytes.Contains(stdout, []byte("no departure")) && strings.Contains(line, "--once") {
+				t.Errorf("a look that was stopped shows %s", stdout)
+			}
 			if !slices.Contains(codes, child.ProcessState.ExitCode()) {
 				t.Fatalf("%v: %s", err, &stderr)
 			}

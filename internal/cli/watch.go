@@ -49,7 +49,7 @@ While a saved departure stands, an irreversible step of a real rollover needs --
   rollcall watch real --server north=192.0.2.1:53 --traffic captures --save --listen 127.0.0.1:9153`,
 		Args: cobra.MatchAll(arguments("RUN"), func(*cobra.Command, []string) error { return w.checkFlags() }),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w.prepare(cmd.Context(), args[0])
+			w.prepare(args[0])
 			if w.once {
 				return a.limited(cmd.Context(), w.lookOnce)
 			}
@@ -89,18 +89,8 @@ func (w *watching) checkFlags() error {
 	return nil
 }
 
-func (w *watching) prepare(ctx context.Context, run string) {
+func (w *watching) prepare(run string) {
 	w.Run, w.Now = run, func() time.Time { return cmp.Or(w.at, time.Now()) }
-	// Each use has a connection of its own, which leaves a data folder free for other commands in between.
-	w.Connect = func(use func(context.Context, service.Service) error) error {
-		since := w.began
-		if !w.once {
-			since = time.Now() // A running watch has no end, so its timeout is for each use.
-		}
-		ctx, cancel := w.bounded(ctx, since)
-		defer cancel()
-		return w.useService(ctx, use)
-	}
 	if w.folder != "" {
 		w.Traffic = &traffic.Folder{Path: w.folder, Ports: w.captures.allPorts()}
 		for _, server := range w.Servers {
@@ -109,10 +99,26 @@ func (w *watching) prepare(ctx context.Context, run string) {
 	}
 }
 
+// connectWithin gives each use a connection of its own, which leaves a data folder free for other commands in between.
+func (w *watching) connectWithin(ctx context.Context) {
+	w.Connect = func(use func(context.Context, service.Service) error) error {
+		ctx, cancel := w.bounded(ctx, time.Now()) // A running watch has no end, so its timeout is for each use.
+		defer cancel()
+		return w.useService(ctx, use)
+	}
+}
+
 // look makes a round and saves it, if that is wanted. It returns the round even if the saving fails.
 func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 	for {
-		round, unseen := w.Look(ctx)
+		var round *watch.Round
+		task := memory.Task{Doing: "watching", Fix: "keep fewer captures in the folder"}
+		unseen := memory.Confine(ctx, task, func(ctx context.Context) (err error) {
+			w.connectWithin(ctx)
+			round, err = w.Look(ctx)
+			return err
+		})
+		w.connectWithin(ctx) // What the servers have shown is saved even if the captures do not fit.
 		if round == nil || !w.save || len(round.Looks) == 0 || !w.once && (round.Unread || !w.IsNews(round)) {
 			return round, unseen
 		}
@@ -133,7 +139,8 @@ func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 
 func (w *watching) lookOnce(ctx context.Context) error {
 	round, err := w.look(ctx)
-	if round == nil {
+	stopped := err != nil && (ctx.Err() != nil || errors.Is(err, memory.ErrTooLarge))
+	if round == nil || stopped && round.OK { // A part must not pass for a calm root.
 		return err
 	}
 	err = cmp.Or(w.show(round), err)
@@ -165,12 +172,7 @@ func (w *watching) keepLooking(ctx context.Context) error {
 	}
 	var shown *watch.Round
 	for going := true; going; going = parallel.Sleep(ctx, w.every) {
-		var round *watch.Round
-		task := memory.Task{Doing: "watching", Fix: "keep fewer captures in the folder"}
-		err := memory.Confine(ctx, task, func(ctx context.Context) (err error) {
-			round, err = w.look(ctx)
-			return err
-		})
+		round, err := w.look(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil

@@ -16,7 +16,7 @@ import (
 func TestARunningWatchOutlastsItsTimeout(t *testing.T) {
 	w := &watching{app: &app{data: t.TempDir(), timeout: time.Minute, began: time.Now().Add(-time.Hour)}}
 	must.Have(folder.OpenOrCreate(w.data, 1, 1))
-	w.prepare(t.Context(), "r")
+	w.connectWithin(t.Context())
 	if err := w.Connect(func(ctx context.Context, _ service.Service) error { return ctx.Err() }); err != nil {
 		t.Error(err)
 	}
