@@ -74,6 +74,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `size` and `remedy` propose no new site, and no dated change of `tcp_connections`.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
+- A sweep over HTTP holds its variants until it ends, so large writes at that replica may get 503 meanwhile. A request that never fits, and that [only its confinement](confinement.md) stops, gets 503 and not 409.
 - [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states.
 - A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
