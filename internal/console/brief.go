@@ -72,7 +72,8 @@ func (b brief) Assumptions() []string {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
 	}
 	for _, d := range b.Drawn {
-		all = append(all, fmt.Sprintf("Several guesses could be wrong at once. %s, %s.", d.Premise, d.Chances))
+		share := fmt.Sprintf("Several guesses could be wrong at once. %s, %s.", d.Premise, d.Chances)
+		all = append(all, strings.Join(append([]string{share}, d.Scope...), " "))
 	}
 	for _, a := range slices.Backward(b.Report.Amendments) {
 		all = append(all, fmt.Sprintf("On %s, %s %s", display.Time(a.At), a.Actor, a.Summary()))

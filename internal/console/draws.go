@@ -20,6 +20,8 @@ type draws struct {
 	Premise string
 	// Chances is nil until every draw is decided. The quickest would give too good a share.
 	Chances *sweep.Chances
+	// Scope is set on a run's page, and says what the draws leave out of that run.
+	Scope []string
 }
 
 // Draws returns nil for any other sweep.
@@ -90,6 +92,7 @@ func drawsOf(ctx context.Context, svc service.Service, run journal.Run) (all []*
 			return other.Past() != run.Past() || cmp.Or(other.Variants[s.Name].Of, run.Name) != run.Name
 		}
 		if d := s.Draws(); d != nil && d.Chances != nil && !slices.ContainsFunc(drawn, isAnothers) {
+			d.Scope = run.AsOrigin().Scope(run, s.seeds)
 			all = append(all, d)
 		}
 	}

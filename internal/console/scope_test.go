@@ -72,6 +72,8 @@ func TestStudiesNameTheSeedsThatTheyLeaveOut(t *testing.T) {
 	demand(t, "the sweep", swept(t, address, "run=first&dates=&seeds=1,9"),
 		"seeds that this leaves out: 2,3", "go , but not tried on all")
 	forbid(t, "the whole sweep", swept(t, address, "run=first&dates=&seeds=1..4"), "leaves out", "not tried on all")
+	swept(t, address, "run=first&seeds=1&step=switch&dates=%2B0d..%2B1d&draws=2")
+	demand(t, "the one page", wordsOf(get(t, address+"brief?run=first")), "2 of 2 draws", "leaves out: 2,3")
 	must.Have(cluster.Branch(t.Context(), service.BranchRequest{Run: "first", At: "switch", Name: "b", Rehearse: true}))
 	demand(t, "the branch", wordsOf(get(t, address+"run?run=b")), "seeds that this leaves out: 2,3")
 	forbid(t, "a seed's run", wordsOf(get(t, address+"run?run=first-seed-2")), "leaves out", "was made from")
