@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,9 +38,13 @@ and one does nothing. Then it compares how long each resolver fails, up to the p
 				if err != nil {
 					return err
 				}
-				return a.print(map[string]any{"run": run.Name, "back_outs": results}, func(s *screen) {
-					a.drawBackOuts(s, results, run.Premises())
-				})
+				scope := run.AsOrigin().Scope(run.Run, []uint64{run.Seed})
+				document := map[string]any{"run": run.Name, "back_outs": results}
+				if scope != nil {
+					document["scope"] = scope
+				}
+				premises := slices.Concat(scope, run.Premises())
+				return a.print(document, func(s *screen) { a.drawBackOuts(s, results, premises) })
 			})
 		},
 	}

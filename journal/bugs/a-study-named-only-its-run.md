@@ -10,7 +10,7 @@
 - The screen of a variant that overload breaks was a plain "Go".
 - A sweep that had lost a run said that it never began. The question before a deletion counted runs that stay, and named no other sweep.
 
-Looking for the same mistake found that `size` left the past out in silence, that `remedy` looked at the past of one seed, and that a result could be kept with a namesake on other seeds.
+Looking for the same mistake found that `size` left the past out in silence, that `backout` left the other seeds out, that `remedy` looked at the past of one seed, and that a result could be kept with a namesake on other seeds.
 
 **Cause.** A trial or a variant kept its run's name and nothing else, and each page worded its own caveats.
 

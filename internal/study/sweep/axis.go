@@ -96,6 +96,7 @@ func ParseSeeds(text string) ([]uint64, error) {
 var commaInNumber = regexp.MustCompile(strings.Join([]string{
 	`\d,0\d`,                  // 1,000
 	`\d,\d{3},\d\d?,\d{3}\b`,  // 1,500,2,500
+	`\d{3},[1-9],\d{3}\b`,     // 900,1,500
 	`\d,\d{3}\b.*, `,          // 1,500, 2000
 	`, .*\d,\d{3}\b`,          // 900, 1,500
 	`\d,\d{3}\.\.\d+,\d{3}\b`, // 1,200..300,500

@@ -46,7 +46,7 @@ func TestValues(t *testing.T) {
 func TestACommaWithinANumberIsRefused(t *testing.T) {
 	for _, list := range []string{
 		"1,000", "1,000,10,000", "2,050", "1,500,2,500", "1,500, 2000", "900, 1,500", "1,000..5,000", "1,200..300,500",
-		"1..9000/1,000", "1,000d", "0,5%", "1%,1,5%", "1%..2%/0,5%", "0,05",
+		"900,1,500", "1..9000/1,000", "1,000d", "0,5%", "1%,1,5%", "1%..2%/0,5%", "0,05",
 	} {
 		_, seedsErr := ParseSeeds(list)
 		_, axisErr := ParseAxis("users=" + list)
