@@ -215,6 +215,11 @@ func TestRules(t *testing.T) {
 			"15}}", "10, bits: 1023}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 512}",
 		},
 			[]string{"error key-size baseline", "error key-size baseline"}},
+		{"a small key counts while it is published", publish + "{id: switch, at: 70d, sign: B}", []string{
+			"15}}", "10, bits: 1024}}", "A: {algorithm: 15}", "A: {algorithm: 10, bits: 1024}",
+			"B: {algorithm: 15}", "B: {algorithm: 10, bits: 768}",
+		},
+			[]string{"error key-size publish", "error key-size switch"}},
 		{"a rehearsed fault breaks no rule", publish + "{id: switch, at: 70d, sign: B}", []string{
 			zsk, zsk +
 				", faults: [{from: 5d, for: 40d, kind: signer-stopped}, {from: 80d, for: 1d, kind: bad-signatures}]",

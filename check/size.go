@@ -102,17 +102,22 @@ func (c *checker) truncations(size func(at int64) int) []period[truncation] {
 
 // keySizes checks the one algorithm that forbids sizes which the other RSA algorithms allow.
 func (c *checker) keySizes() {
-	judge := func(name string, key dnskey.Key, at int64) {
+	judge := func(name string, key dnskey.Key, published keyset.Span) {
 		const leastBits = 1024
 		if key.Algorithm == dns.RSASHA512 && key.Bits < leastBits {
-			c.report(smallKey, max(at, 0), "%s has %d bits, and an RSASHA512 key needs at least %d",
+			c.reportDuring(smallKey, published, "%s the key %s has %d bits, and an RSASHA512 key needs at least %d",
 				name, key.Bits, leastBits)
 		}
 	}
 	for k, key := range c.timeline.Keys {
-		judge(key.Name, key.Key, c.firstPublished(k))
+		isPublished := func(at int64) bool { return c.timeline.Sets[c.timeline.SetAt(at)].Published&(1<<k) != 0 }
+		for _, p := range periods(c.timeline, isPublished) {
+			if p.value {
+				judge(key.Name, key.Key, p.Span)
+			}
+		}
 	}
 	for _, key := range c.timeline.ZoneKeys {
-		judge(key.Name, key.Key, key.Published.From)
+		judge(key.Name, key.Key, key.Published)
 	}
 }

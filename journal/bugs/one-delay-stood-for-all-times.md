@@ -15,7 +15,7 @@ Found by: four testers, on the real program (later-slow-site-passes-check, lapse
 
 The same mistake was in four more places:
 
-- `algorithm-not-signing` and `message-size` last, and were also reported only in their first phase.
+- `algorithm-not-signing` and `message-size` last, and were also reported only in their first phase. So was `key-size`, which let `revoke` pass on a signer of 768 bits without a reason.
 - The warnings on sizes held a reply to a `max_reply` or `cookies` of another time.
 - `observe` allowed today's signals the slack of the slowest site that the plan would ever have.
 - `import inventory` dated a BIND's state by the first TTL, although a step had changed that. After a rise to 20 days it was nine days too late.
