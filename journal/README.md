@@ -74,6 +74,7 @@ Read these ten first:
 | [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |
 | [reading-traffic](reading-traffic.md) | How captures are read quickly, and fleets found in them |
 | [watching](watching.md) | What counts as a departure of the real root, and as a jump |
+| [one-rule-for-jumps](one-rule-for-jumps.md) | How a saved jump is carried on, and what ends it |
 | [signals-beside-the-forecast](signals-beside-the-forecast.md) | How a gap is told from chance |
 | [every-command](every-command.md) | What each command, route and page costs, and where the gaps were |
 | [ranking-owners](ranking-owners.md) | What Owners and Compare cost where nearly all of an inventory fails |

@@ -50,10 +50,11 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 
 // missesJumps reports whether a look would take the place of jumps that were saved while it was made.
 func (b *runRecord) missesJumps(look report.Look) bool {
-	return look.Follows > 0 && slices.ContainsFunc(b.Entries[min(look.Follows, len(b.Entries)):], func(e Entry) bool {
+	hasOthers := func(e Entry) bool {
 		i := e.Watch.Of("")
 		return i >= 0 && hasJumps(e.Watch[i]) && e.Watch[i].Jumped != look.Jumped
-	})
+	}
+	return look.Follows > len(b.Entries) || look.Follows > 0 && slices.ContainsFunc(b.Entries[look.Follows:], hasOthers)
 }
 
 func hasJumps(look report.Look) bool {
