@@ -49,13 +49,9 @@ func (c *comparing) check(t *tally, sources []int, l sender, heard []stretch) {
 	}
 	blind := c.isPostedPrefix(l)
 	hear := func(today lack) {
-		if several != nil {
-			several.add(today)
-			unheard := c.unheard(several, l, today.day)
-			if unheard&c.known != 0 && unheard&c.known == last.keys&c.known && today.keys&c.known == 0 {
-				return
-			}
-			today.keys |= unheard
+		today, isNews := c.withNeighbours(several, l, last, today)
+		if !isNews {
+			return
 		}
 		owed := c.owed(l, today.day)
 		blind = blind && today.keys&owed == 0

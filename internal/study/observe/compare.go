@@ -57,6 +57,8 @@ type comparing struct {
 	relays map[string]*relay
 	// sources matches the log's to the resolvers.
 	sources *population.Sources
+	// shared is sharedSources, which few comparisons need.
+	shared func() map[string]bool
 	// spare is that of the gate.Margin.
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.

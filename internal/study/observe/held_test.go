@@ -1,13 +1,16 @@
 package observe_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -356,3 +359,53 @@ func TestARepeatThatFindsALagSavesItWithoutItsNote(t *testing.T) {
 		t.Errorf("%s, with the note in %d entries", found, len(noted))
 	}
 }
+
+// Either program may have sent a good signal. A forwarder in front of one sends the root none.
+func TestASignalOfASharedAddressLiftsNoLag(t *testing.T) {
+	for _, c := range []struct {
+		rows   string
+		shared bool
+	}{
+		{"id,users\n192.0.2.1/bind,1\n", true}, {"id,users\n192.0.2.1,1\n", true},
+		{"id,users,upstream\n192.0.2.1,1,192.0.2.1/unbound\n", false},
+	} {
+		r := newNamed(t, "192.0.2.1/unbound,50000\n")
+		updating(c.rows)(r)
+		r.save(june(10, "192.0.2.1 1"))
+		for date := 11; date < 14; date++ {
+			if date == 13 { // The summaries of the logs are then out of date.
+				updating("id,users\n192.0.2.1/unbound,50001\n")(r)
+			}
+			r.save(june(date, "192.0.2.1 1,2"))
+			if got := r.objections(); strings.Contains(got, "lag the forecast") != c.shared {
+				t.Errorf("beside %q, on day %d: %q", c.rows, date, got)
+			}
+		}
+		updating("id,learned,observed_at\n192.0.2.1/unbound,K1 K2,2027-06-14\n")(r)
+		r.save(june(15, "192.0.2.1 1,2"))
+		if got := r.objections(); strings.Contains(got, "lag the forecast") {
+			t.Errorf("beside %q, after an observation: %q", c.rows, got)
+		}
+	}
+}
+
+// Neither lack is a lag by itself.
+func TestAnOldLackOfASharedAddressOutlastsAnAmendment(t *testing.T) {
+	testsize.Long(t)
+	r := newNamed(t, "192.0.2.1/unbound,6000\n192.0.2.1/bind,1\nbank,6000\n")
+	log := "2027-05-14 192.0.2.1 1\n" + day("2027-05-14", 200)
+	for date := range 34 {
+		text := time.Date(2027, 5, 15+date, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+		log += text + " 192.0.2.1 1,2\n" + day(text, 200)
+	}
+	r.save(log)
+	updating("id,users\nbank,6001\n")(r)
+	r.save(june(18, "bank 1"))
+	var err error
+	if !strings.Contains(r.objections(), "lag the forecast") {
+		err = errForgotten
+	}
+	known.Issue(t, err, errForgotten)
+}
+
+var errForgotten = errors.New("the first lack is forgotten")

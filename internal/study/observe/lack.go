@@ -105,17 +105,22 @@ func (c *comparing) summaries(tallies []*tally, anyForecast bool) (lists []signa
 	return lists
 }
 
-// lastLacking returns the last day, up to one, of each source that lacked any key on it.
+// lastLacking returns the last day, up to one, of each source that lacked any key on it. At a shared address, later
+// signals do not matter.
 func (c *comparing) lastLacking(by signals.Day) map[int]signals.Day {
 	sentOn := map[int]signals.Day{}
 	for source := range c.log.Sources {
 		last := signals.Day(-1)
 		for _, signal := range slices.Backward(c.log.Of(source)) {
-			if signal.Day <= by && signal.Day >= last {
-				last = signal.Day
-				if c.lacksAny(signal) {
-					sentOn[source] = last
+			if signal.Day > by {
+				continue
+			}
+			last = max(last, signal.Day)
+			if c.lacksAny(signal) {
+				if signal.Day == last || c.isShared(c.log.Sources[source]) {
+					sentOn[source] = signal.Day
 				}
+				break
 			}
 		}
 	}

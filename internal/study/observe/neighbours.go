@@ -46,6 +46,21 @@ func (n *neighbours) add(found lack) {
 	}
 }
 
+// withNeighbours adds to a day's lack those of a resolver's silent addresses. Good signals that may all be another
+// machine's or program's are no news.
+func (c *comparing) withNeighbours(n *neighbours, l sender, last, today lack) (_ lack, isNews bool) {
+	if c.mayBeAnothers(l, last, today) {
+		return today, false
+	}
+	if n == nil {
+		return today, true
+	}
+	n.add(today)
+	unheard := c.unheard(n, l, today.day)
+	isNews = unheard&c.known == 0 || unheard&c.known != last.keys&c.known || today.keys&c.known != 0
+	return lack{today.day, today.keys | unheard}, isNews
+}
+
 // unheard returns the keys that are still lacking on a day at the addresses which are silent on it.
 func (c *comparing) unheard(n *neighbours, l sender, day int) (keys keyset.Keys) {
 	for _, sent := range n.lacks {

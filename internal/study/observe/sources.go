@@ -3,12 +3,59 @@ package observe
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"sync"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/holdings"
 )
 
 // sourcesOf returns the log's sources that a resolver stands for.
 func (c *comparing) sourcesOf(id string) []int { return c.sources.Append(nil, []byte(id)) }
+
+// sharedSources returns the names under which several resolvers ask the root. A good signal of such an address may be
+// any one's, so it is no news of another. Only an observation ends a lack there.
+func sharedSources(forecast *holdings.Forecast) map[string]bool {
+	var mutex sync.Mutex
+	seen, shared := map[string]bool{}, map[string]bool{}
+	// Only one row of an address has the plain id, so the others are counted first.
+	for _, plain := range []bool{false, true} {
+		if plain && len(seen) == 0 {
+			break
+		}
+		parallel.For(len(forecast.Sheets), func(i int) {
+			var table holdings.Table
+			if table.Open(forecast.Sheets[i]) != nil {
+				return // The pass over the sheets reports that.
+			}
+			for _, row := range table.Rows {
+				if row.Plain != plain || table.Routes[row.Route] != "" || plain && !seen[row.ID] {
+					continue
+				}
+				source := strings.Clone(population.PlainID(row.ID))
+				mutex.Lock()
+				if seen[source] {
+					shared[source] = true
+				} else {
+					seen[source] = true
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	return shared
+}
+
+func (c *comparing) isShared(id string) bool { return c.shared()[population.PlainID(id)] }
+
+// mayBeAnothers reports whether a day's signals would be good news, but come from a shared address.
+func (c *comparing) mayBeAnothers(l sender, last, today lack) bool {
+	_, awaited := c.awaited[l.ID]
+	lacksNeeded := func(on lack) bool { return on.keys&c.known&c.needed[on.day] != 0 }
+	return !lacksNeeded(today) && (awaited || lacksNeeded(last)) && c.isShared(l.ID)
+}
 
 // sentBy returns the signals of some sources, in order of their days.
 func (c *comparing) sentBy(sources []int) (sent []signals.Signal) {

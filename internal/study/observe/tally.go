@@ -3,6 +3,7 @@ package observe
 import (
 	"context"
 	"runtime"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/holdings"
@@ -63,6 +64,7 @@ func (c *comparing) tally(ctx context.Context, forecast *holdings.Forecast) ([]*
 	}
 	c.sources = c.run.Job.Roster().Sources(ctx, c.log.Sources, c.log.Find)
 	c.sources.EachID = forecast.EachID
+	c.shared = sync.OnceValue(func() map[string]bool { return sharedSources(forecast) })
 	tallies := make([]*tally, len(forecast.Sheets))
 	passes, telling := make(chan *pass, runtime.GOMAXPROCS(0)), c.log.Index(c.isTelling)
 	for range cap(passes) {
