@@ -68,6 +68,10 @@ A member that was revoked, even a replica or a coordinator, gets a new key and k
 				if err := home.Enroll(peer); err != nil {
 					return err
 				}
+				if peer.Role == pki.Replica && home.Unheard(peer.Name) {
+					a.notef("Its revocation was cut short, so its old key may still work. " +
+						"Once the journal answers, revoke and issue it again.")
+				}
 				return a.printMembers(home, peer.Name)
 			})
 		},

@@ -92,21 +92,44 @@ func addPending(
 type members struct {
 	*node.Client
 	home *folder.Folder
+	// revoked is the journal's list.
+	revoked []string
+	// missedEra is set for a folder that has missed a recovery, and so may change nothing about the replicas.
+	missedEra error
 }
 
-// withMembers first brings the folder up to date, since the journal gives votes by itself.
+// withMembers is the way to the journal for every change of members or keys. The folder may be an old copy, and the
+// journal gives votes by itself, so it first holds the one against the other.
 func withMembers(ctx context.Context, home *folder.Folder, use func(context.Context, members) error) error {
 	return embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
-		m := members{client, home}
-		roster, err := m.Roster(ctx)
-		if err == nil {
-			err = home.CheckEra(roster)
+		if home.Remote() {
+			if err := home.CheckIssuers(client.Holders(ctx)); err != nil {
+				return err
+			}
 		}
-		if _, err := m.adopt(roster, err); err != nil {
+		roster, err := client.Roster(ctx)
+		if err != nil {
+			return err
+		}
+		all, err := client.Revocations(ctx)
+		m := members{client, home, journal.KeysOf(all), home.CheckEra(roster)}
+		if m.missedEra == nil {
+			_, err = m.adopt(roster, err)
+		}
+		if err != nil {
 			return err
 		}
 		return use(ctx, m)
 	})
+}
+
+// shutOut saves a revocation, and returns all that there are.
+func (m members) shutOut(ctx context.Context, r journal.ShutOut, note string) (all []journal.Revocation, _ error) {
+	err := m.home.Revoking(r, func(write journal.ShutOut) (err error) {
+		all, err = m.Revoke(ctx, api.RevokeRequest{ShutOut: write, Note: note})
+		return err
+	})
+	return all, err
 }
 
 func (m members) adopt(roster replica.Roster, err error) (config.Layout, error) {
@@ -131,7 +154,7 @@ func unfollowed(err error) error {
 
 func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {
 	layout, err := m.home.Layout()
-	if err != nil {
+	if err := cmp.Or(m.missedEra, err); err != nil {
 		return replica.Roster{}, err
 	}
 	change.Known = layout.Seats()
@@ -220,16 +243,12 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 			return err
 		}
 	}
-	revoked, err := m.revokedKeys(ctx)
-	if err != nil {
-		return err
-	}
 	roster, err := m.change(ctx, replica.Change{Remove: name})
 	if err != nil {
 		return err
 	}
 	// Whoever holds the revocation knows that the removal is saved. Only then may `up` stop the node.
-	layout, err := m.shutOut(ctx, roster, revoked, name, note)
+	layout, err := m.endRemoval(ctx, roster, name, note)
 	if err != nil {
 		return fault.Unavailablef("the removal of %s has begun, but not ended: %w", name, err).
 			WithFix("keep its disk, since a cold start may need it, and repeat the command")
@@ -245,24 +264,18 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 	})
 }
 
-// shutOut revokes the keys of a node that has been removed, and then has the folder adopt the roster without it.
-func (m members) shutOut(
-	ctx context.Context, roster replica.Roster, revoked []string, name, note string,
-) (config.Layout, error) {
-	var layout config.Layout
-	revoke, err := m.home.Removal(name, revoked)
+// endRemoval revokes the keys of a node that has been removed, and then has the folder adopt the roster without it.
+func (m members) endRemoval(ctx context.Context, roster replica.Roster, name, note string) (config.Layout, error) {
+	revoke, err := m.home.Removal(name, m.revoked)
+	if err != nil {
+		return config.Layout{}, err
+	}
+	all, err := m.shutOut(ctx, revoke, note)
+	layout, err := m.adopt(roster, err)
 	if err != nil {
 		return layout, err
 	}
-	err = m.home.Revoking(revoke, func() error {
-		all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-		layout, err = m.adopt(roster, err)
-		if err != nil {
-			return err
-		}
-		return m.home.MarkRevoked(name, journal.KeysOf(all)) // Any sooner, and `up` would give it a new key.
-	})
-	return layout, err
+	return layout, m.home.MarkRevoked(name, journal.KeysOf(all))
 }
 
 func (a *app) clusterMoveCommand() *cobra.Command {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -42,31 +41,23 @@ The last operator cannot be revoked, nor a replica that the journal's majority n
 }
 
 func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, note string) error {
-	revoke, err := home.Revocation(name)
+	revoke, err := home.Revocation(name, nil)
 	if err != nil {
 		return err
 	}
 	var all []journal.Revocation
-	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
-		revoke, err = members{client, home}.revocation(ctx, name)
-		if err != nil {
-			return err
+	err = withMembers(ctx, home, func(ctx context.Context, m members) (err error) {
+		revoke, err = m.revocation(ctx, name)
+		if err == nil {
+			all, err = m.shutOut(ctx, revoke, note)
 		}
-		err = home.Revoking(revoke, func() (err error) {
-			all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-			if err == nil && revoke.Role == string(pki.Coordinator) && client.Removed(ctx, name) {
-				_, err = members{client, home}.adopt(client.Roster(ctx)) // Its removal was cut short.
-				err = unfollowed(err)
-			}
-			if err != nil {
-				return err
-			}
-			return unfollowed(home.MarkRevoked(name, journal.KeysOf(all)))
-		})
+		if err == nil {
+			err = unfollowed(home.MarkRevoked(name, journal.KeysOf(all)))
+		}
 		if err != nil || revoke.Role != string(pki.Replica) {
 			return err
 		}
-		if err := client.AwaitShutOut(ctx, revoke.Keys); err != nil {
+		if err := m.AwaitShutOut(ctx, revoke.Keys); err != nil {
 			return fault.Unavailablef("the revocation is saved, but too few other replicas know of it: %w", err).
 				WithFix("start them, and repeat the command")
 		}
@@ -95,32 +86,20 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	})
 }
 
-// revokedKeys returns the journal's. It refuses a folder that has missed a rotation.
-func (m members) revokedKeys(ctx context.Context) ([]string, error) {
-	if m.home.Remote() {
-		if err := m.home.CheckIssuers(m.Holders(ctx)); err != nil {
-			return nil, err
-		}
-	}
-	all, err := m.Revocations(ctx)
-	return journal.KeysOf(all), err
-}
-
 // revocation refuses to revoke a replica that the journal cannot do without. It goes by the journal's voters and list.
 func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, error) {
-	revoked, err := m.revokedKeys(ctx)
-	if err != nil {
-		return journal.ShutOut{}, err
-	}
-	revoke, err := m.home.Revocation(name, revoked...)
+	revoke, err := m.home.Revocation(name, m.revoked)
 	if err != nil || revoke.Role != string(pki.Replica) {
 		return revoke, err
 	}
-	if embedded.Hosting(ctx) && slices.Contains(revoked, revoke.Keys[0]) {
+	if m.missedEra != nil {
+		return revoke, m.missedEra
+	}
+	if embedded.Hosting(ctx) && slices.Contains(m.revoked, revoke.Keys[0]) {
 		revoke.Needed = 0 // No replica runs on a saved key, and the folder has no valid one for this to lose.
 		return revoke, nil
 	}
-	revoke, err = m.home.ReplicasRevocation(name, revoked, m.Holders(ctx))
+	revoke, err = m.home.Revocation(name, m.revoked, m.Holders(ctx)...)
 	if err != nil || len(revoke.Others) == 0 { // The ledger refuses that.
 		return revoke, err
 	}
@@ -131,7 +110,7 @@ func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, 
 	if err != nil {
 		return revoke, err
 	}
-	return m.home.ReplicasRevocation(name, revoked, m.Holders(ctx))
+	return m.home.Revocation(name, m.revoked, m.Holders(ctx)...)
 }
 
 // askAgainIfRefused gives a leader that has just been elected two seconds to hear how the others are.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -65,20 +64,15 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 		return err
 	}
 	parallel.Sleep(ctx, node.RenewedWithin) // Files may have been put in place just now.
-	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
-		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
+	err = withMembers(ctx, home, func(ctx context.Context, m members) error {
+		if err := checkRenewed(ctx, m.Client, home, retire.Keys[0]); err != nil {
 			return err
 		}
-		if _, err := (members{client, home}).revokedKeys(ctx); err != nil {
+		all, err := m.shutOut(ctx, retire, "")
+		if err != nil {
 			return err
 		}
-		return home.Revoking(retire, func() error {
-			all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})
-			if err != nil {
-				return err
-			}
-			return unfollowed(home.NoteRevoked(journal.KeysOf(all)))
-		})
+		return unfollowed(home.NoteRevoked(journal.KeysOf(all)))
 	})
 	if err != nil {
 		return err

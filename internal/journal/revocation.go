@@ -21,7 +21,7 @@ type ShutOut struct {
 	Role   string `json:"role"`
 	// Keys may hold the IDs of generations too, which stand for all the keys in them.
 	Keys []string `json:"keys"`
-	// Others holds a key of each other member that could stand in, and Needed is how many of them must still be
+	// Others holds the generation of each other member that could stand in, and Needed is how many must still be
 	// valid. The ledger counts them, so that two revocations cannot each rely on the member that the other shuts out.
 	Others []string `json:"others,omitempty"`
 	Needed int      `json:"needed,omitempty"`

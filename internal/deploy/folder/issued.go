@@ -122,11 +122,9 @@ func readCertificate(path string) (c issued, _ error) {
 	return c, nil
 }
 
-// generation returns a member's first that is neither revoked nor before that of its latest certificate.
-// Every copy of the folder issues in that one, so no certificate is in a later one than the journal's list leads to.
-func (f *Folder) generation(name string, revoked []string) pki.Generation {
-	latest, _ := f.certificate(name) // A new member has none.
-	g := pki.Generation{Cluster: f.Cluster(), Name: name, Number: latest.generation.Number}
+// generation returns a member's first that is not revoked, counting from a number.
+func (f *Folder) generation(name string, from int, revoked []string) pki.Generation {
+	g := pki.Generation{Cluster: f.Cluster(), Name: name, Number: max(from, 0)}
 	for slices.Contains(revoked, g.ID()) {
 		g.Number++
 	}
@@ -134,11 +132,16 @@ func (f *Folder) generation(name string, revoked []string) pki.Generation {
 }
 
 // allKeysOf returns what shuts out a member's certificates, whichever copy of the folder issued them: the keys that are
-// on record, and then each generation up to the present one.
+// on record, and then each generation in which one may have been issued. See [Folder.Revoking].
 func (f *Folder) allKeysOf(name string, revoked []string) ([]string, error) {
 	keys, err := f.keysOf(name)
-	g := f.generation(name, revoked)
-	for number := range g.Number + 1 {
+	latest, unknown := f.certificate(name)
+	ahead := 0
+	if latest.Role == pki.Replica || unknown != nil {
+		ahead = 1
+	}
+	g := f.generation(name, latest.generation.Number-ahead, revoked)
+	for number := range g.Number + ahead + 1 {
 		g.Number = number
 		keys = append(keys, g.ID())
 	}

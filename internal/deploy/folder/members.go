@@ -117,9 +117,6 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 		return fault.BadInputf("%s is a member already, with the role %s", peer.Name, was.Role).
 			WithFix("revoke it first, or choose another name")
 	}
-	if keys, err := f.revokedKeys(); err == nil && f.has(revokingFile(f.generation(peer.Name, keys).ID())) {
-		return cutShort(peer.Name) // That revocation would shut the new key out.
-	}
 	return f.issue(peer)
 }
 
@@ -138,6 +135,9 @@ func (f *Folder) EnrollAll() error {
 	for _, peer := range peers {
 		if _, revoked := f.Revoked(peer.Name); f.Enrolled(peer.Name) && (!revoked || !peer.Role.IsNode()) {
 			continue
+		}
+		if f.checkIssuable(peer) != nil {
+			continue // Its key may still work, and the replicas must run to tell.
 		}
 		if err := f.issue(peer); err != nil {
 			return err
@@ -165,13 +165,15 @@ func (f *Folder) issue(peer pki.Peer) error {
 			WithFix("add a new node with `rollcall cluster add`")
 	}
 	revoked, err := f.revokedKeys()
-	if err != nil {
+	if err := cmp.Or(err, f.checkIssuable(peer)); err != nil {
 		return err
 	}
 	if _, err := f.IssuedTo(); err != nil {
 		return err
 	}
-	id, err := f.authority.IssueIn(f.generation(peer.Name, revoked).Number, peer, hosts...)
+	latest, _ := f.certificate(peer.Name) // A new member has none.
+	generation := f.generation(peer.Name, max(latest.generation.Number, f.afterSent(peer.Name)), revoked)
+	id, err := f.authority.IssueIn(generation.Number, peer, hosts...)
 	if err != nil {
 		return err
 	}
@@ -237,7 +239,7 @@ func (f *Folder) Move(name, address string) error {
 	if node.Address != address {
 		node.Address, node.Moves = address, node.Moves+1
 	}
-	if err := s.Validate(); err != nil {
+	if err := cmp.Or(s.Validate(), f.checkIssuable(peers[i])); err != nil {
 		return err
 	}
 	if err := f.publish(s); err != nil {

@@ -14,59 +14,45 @@ import (
 )
 
 // Revocation returns the command that shuts out every certificate that a member has had, given the keys that the
-// journal has revoked. It leaves the cluster one operator, and a majority of its voters.
-func (f *Folder) Revocation(name string, saved ...string) (journal.ShutOut, error) {
+// journal has revoked, and those that the voters show. It leaves the cluster one operator, and a majority of its voters.
+func (f *Folder) Revocation(name string, saved []string, shown ...pki.Holder) (journal.ShutOut, error) {
 	names, err := f.IssuedTo()
 	revoked, listErr := f.revokedKeys()
-	if err := cmp.Or(err, listErr); err != nil {
+	layout, layoutErr := f.Layout()
+	if err := cmp.Or(err, listErr, layoutErr); err != nil {
 		return journal.ShutOut{}, err
 	}
 	if !slices.Contains(names, name) {
 		return journal.ShutOut{}, input.Unknown("member", name, names)
 	}
-	peer, err := f.certificate(name)
+	role, err := f.Role(name)
 	if err != nil {
 		return journal.ShutOut{}, err
 	}
-	revoke := journal.ShutOut{Member: name, Role: string(peer.Role)}
-	revoked = append(revoked, saved...)
-	revoke.Keys, err = f.allKeysOf(name, revoked)
-	if err != nil {
-		return revoke, err
-	}
-	layout, err := f.Layout()
-	role := peer.Role
-	if role != pki.Replica && role != pki.Coordinator && peer.isRevoked(revoked) {
-		role = pki.Operator // Another copy may have given the name that role since.
-	}
-	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Voters())/2 + 1}[role]
-	if role == pki.Replica {
-		names = config.Names(layout.Voters())
+	revoke, revoked := journal.ShutOut{Member: name, Role: string(role)}, append(revoked, saved...)
+	switch role {
+	case pki.Replica:
+		names, revoke.Needed = config.Names(layout.Voters()), len(layout.Voters())/2+1
+	case pki.Coordinator:
+		names = nil
+	default: // Another copy may have made any such name an operator's.
+		names = slices.DeleteFunc(names, func(other string) bool {
+			theirs, _ := f.Role(other)
+			return theirs != pki.Operator
+		})
+		revoke.Needed = min(len(names), 1)
 	}
 	for _, other := range names {
-		theirs, err := f.certificate(other)
-		if err == nil && other != name && theirs.Role == role && !theirs.isRevoked(revoked) {
-			revoke.Others = append(revoke.Others, theirs.key)
+		theirs, unknown := f.certificate(other)
+		keys, _ := f.allKeysOf(other, revoked)
+		holds := func(h pki.Holder) bool { return slices.Contains(keys, h.Generation) && !h.FallsWith(revoked) }
+		if other != name && (unknown == nil && !theirs.isRevoked(revoked) || slices.ContainsFunc(shown, holds)) {
+			// A rival revocation may not know the key, but it lists the generation.
+			revoke.Others = append(revoke.Others, f.generation(other, theirs.generation.Number, revoked).ID())
 		}
 	}
+	revoke.Keys, err = f.allKeysOf(name, revoked)
 	return revoke, err
-}
-
-// ReplicasRevocation is Revocation, but also counts on each voter that shows a valid key which another copy has issued.
-func (f *Folder) ReplicasRevocation(name string, saved []string, shown []pki.Holder) (journal.ShutOut, error) {
-	revoke, err := f.Revocation(name, saved...)
-	revoked, listErr := f.revokedKeys()
-	layout, layoutErr := f.Layout()
-	revoked = append(revoked, saved...)
-	for _, other := range config.Names(layout.Voters()) {
-		present := f.generation(other, revoked).ID()
-		holds := func(h pki.Holder) bool { return h.Generation == present && !h.FallsWith(revoked) }
-		known, _ := f.certificate(other)
-		if other != name && known.isRevoked(revoked) && slices.ContainsFunc(shown, holds) {
-			revoke.Others = append(revoke.Others, present) // Any revocation of it lists that.
-		}
-	}
-	return revoke, cmp.Or(err, listErr, layoutErr)
 }
 
 // Removal is Revocation for a node that has been removed, of which the folder need know nothing.
@@ -146,16 +132,16 @@ func (f *Folder) revokedKeys() ([]string, error) {
 	return slices.Compact(slices.Sorted(slices.Values(keys))), cmp.Or(unreadable, err)
 }
 
-// Revoked returns who a member was, if it is marked as revoked.
+// Revoked returns who a member was, if this folder has revoked it, and has issued it no key since.
 func (f *Folder) Revoked(name string) (pki.Peer, bool) {
-	if _, err := os.Stat(f.revokedMark(name)); err != nil {
+	_, unmarked := os.Stat(f.revokedMark(name))
+	sent := f.afterSent(name)
+	if unmarked != nil && sent == 0 {
 		return pki.Peer{}, false
 	}
-	if _, err := f.IssuedTo(); err != nil {
-		return pki.Peer{}, false
-	}
-	latest, err := f.certificate(name)
-	return latest.Peer, err == nil
+	_, err := f.IssuedTo()
+	latest, unknown := f.certificate(name)
+	return latest.Peer, cmp.Or(err, unknown) == nil && (unmarked == nil || sent > latest.generation.Number)
 }
 
 // Remote reports whether the cluster's nodes run on other machines.

@@ -28,7 +28,7 @@ func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
 	if err := home.Move("replica-3", "127.0.0.1:5"); err != nil {
 		t.Fatal(err)
 	}
-	revoke := must.Have(home.Revocation("replica-3"))
+	revoke := must.Have(home.Revocation("replica-3", nil))
 	if !slices.Equal(onRecord(revoke.Keys), []string{key(), before}) || len(revoke.Others) != 2 || revoke.Needed != 2 {
 		t.Errorf("got %+v, want both its keys, and both other replicas needed", revoke)
 	}
@@ -36,7 +36,7 @@ func TestARevocationCoversTheKeyThatANodeHadBeforeItMoved(t *testing.T) {
 
 func TestMembersFoldersListTheRevokedKeys(t *testing.T) {
 	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
-	keys := must.Have(home.Revocation("viewer")).Keys
+	keys := must.Have(home.Revocation("viewer", nil)).Keys
 	if err := home.MarkRevoked("viewer", keys); err != nil {
 		t.Fatal(err)
 	}
@@ -61,11 +61,12 @@ func TestAKeyCanBeRevokedOnceItsFolderIsHandedOut(t *testing.T) {
 		if err := os.RemoveAll(home.Path("members", "alice")); err != nil {
 			t.Fatal(err)
 		}
-		if revoke, err := home.Revocation("alice"); err != nil || !slices.Equal(onRecord(revoke.Keys), keys) {
+		if revoke, err := home.Revocation("alice", nil); err != nil || !slices.Equal(onRecord(revoke.Keys), keys) {
 			t.Errorf("got %+v and %v, want the keys %q", revoke, err, keys)
 		}
 	}
-	if others := must.Have(home.Revocation("operator")).Others; !slices.Equal(others, keys[:1]) {
+	if others := must.Have(home.Revocation("operator", nil)).Others; len(others) != 1 ||
+		pki.ParseGeneration(others[0]).Name != "alice" {
 		t.Errorf("the other operators' keys are %q", others)
 	}
 }
@@ -76,7 +77,7 @@ func TestAFolderWithoutARecordOfCertificatesGoesByItsMembers(t *testing.T) {
 		t.Fatal(err)
 	}
 	key := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
-	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(onRecord(keys), []string{key}) {
+	if keys := must.Have(home.Revocation("viewer", nil)).Keys; !slices.Equal(onRecord(keys), []string{key}) {
 		t.Errorf("got %q", keys)
 	}
 }
@@ -86,10 +87,10 @@ func TestACopyOfAMembersFolderIsNoOtherMember(t *testing.T) {
 	if err := os.CopyFS(home.Path("members", "operator.bak"), os.DirFS(home.Path("members", "operator"))); err != nil {
 		t.Fatal(err)
 	}
-	if others := must.Have(home.Revocation("operator")).Others; len(others) > 0 {
+	if others := must.Have(home.Revocation("operator", nil)).Others; len(others) > 0 {
 		t.Errorf("the other operators' keys are %q", others)
 	}
-	if _, err := home.Revocation("operator.bak"); err == nil {
+	if _, err := home.Revocation("operator.bak", nil); err == nil {
 		t.Error("the copy can be revoked, and with it the last operator")
 	}
 }
@@ -107,7 +108,7 @@ func TestAKeyInARenamedFolderIsRevokedWithItsMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	latest := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
-	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(onRecord(keys), []string{latest, old}) {
+	if keys := must.Have(home.Revocation("viewer", nil)).Keys; !slices.Equal(onRecord(keys), []string{latest, old}) {
 		t.Errorf("got %q", keys)
 	}
 }
@@ -154,12 +155,12 @@ func TestNoFileOfTrustHoldsARetiredAuthority(t *testing.T) {
 
 func TestARemovedNodeGetsNoKey(t *testing.T) {
 	home := rotatedSite(t)
-	seats, keys := must.Have(home.Layout()).Seats(), must.Have(home.Revocation("replica-1")).Keys
+	seats, keys := must.Have(home.Layout()).Seats(), must.Have(home.Revocation("replica-1", nil)).Keys
 	must.Have(home.Adopt(replica.Roster{Version: 1, Seats: seats[1:], Former: []string{"replica-1"}}))
 	must.Have(0, home.Rotate())
 	must.Have(0, home.MarkRevoked("replica-1", keys))
 	err := home.Enroll(pki.Peer{Name: "replica-1", Role: pki.Replica})
-	now := must.Have(home.Revocation("replica-1")).Keys
+	now := must.Have(home.Revocation("replica-1", nil)).Keys
 	if fault.KindOf(err) != fault.Refused || !slices.Equal(onRecord(now), onRecord(keys)) {
 		t.Errorf("got %v, and %d keys after %d", err, len(now), len(keys))
 	}

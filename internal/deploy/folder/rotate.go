@@ -3,11 +3,8 @@ package folder
 import (
 	"cmp"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
-	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -73,35 +70,45 @@ func (f *Folder) issueUnrecorded() error {
 	return err
 }
 
+// kept lists the members that this folder has neither revoked nor removed.
+func (f *Folder) kept() ([]string, error) {
+	names, err := f.IssuedTo()
+	layout, layoutErr := f.Layout()
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, revoked := f.Revoked(name)
+		return revoked || slices.Contains(layout.Removed, name)
+	}), cmp.Or(err, layoutErr)
+}
+
 // Current lists the members who are not removed, and whose latest key is not revoked.
 func (f *Folder) Current() ([]string, error) {
-	names, err := f.IssuedTo()
+	names, err := f.kept()
 	revoked, listErr := f.revokedKeys()
-	layout, layoutErr := f.Layout()
-	if err := cmp.Or(err, listErr, layoutErr); err != nil {
+	if err := cmp.Or(err, listErr); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		latest, _ := f.certificate(name)
-		_, marked := f.Revoked(name)
-		return marked || latest.isRevoked(revoked) || slices.Contains(layout.Removed, name)
+		return latest.isRevoked(revoked)
 	}), nil
 }
 
-// CheckCurrent refuses if the folder takes a member for current that the journal has revoked or removed.
+// CheckCurrent refuses if the journal has revoked or removed a member that this folder has not. Another copy has done
+// that, and may have given it the only key that works. It makes no difference whether the folder has the list by now.
 func (f *Folder) CheckCurrent(revoked, removed []string) error {
-	names, err := f.Current()
+	names, err := f.kept()
+	heard, listErr := f.revokedKeys()
 	for _, name := range names {
 		switch latest, _ := f.certificate(name); {
 		case slices.Contains(removed, name):
 			return fault.Refusedf("this folder does not know that %s is removed", name).
 				WithFix("first repeat `rollcall cluster remove` for it")
-		case latest.isRevoked(revoked):
+		case latest.isRevoked(revoked) || latest.isRevoked(heard):
 			return fault.Refusedf("this folder does not know that %s is revoked", name).
 				WithFix("first repeat `rollcall cluster revoke` for it")
 		}
 	}
-	return err
+	return cmp.Or(err, listErr)
 }
 
 // CheckIssuers refuses if most replicas have their certificates from an authority of which the folder has not heard.
@@ -113,42 +120,6 @@ func (f *Folder) CheckIssuers(voters []pki.Holder) error {
 	}
 	return fault.Refusedf("this folder has missed a rotation, so no member would accept its keys").
 		WithFix("use the folder that made that rotation; if it is lost, restore a backup into a new cluster")
-}
-
-// revokingMark, followed by a key, is in the authority's folder once that key's revocation has been sent.
-const revokingMark = ".revoking-"
-
-func revokingFile(key string) string { return filepath.Join("authority", revokingMark+key) }
-
-// Revoking sends a revocation. It notes that first, since the folder may never hear of the outcome.
-func (f *Folder) Revoking(revoke journal.ShutOut, send func() error) error {
-	mark := f.Path(revokingFile(revoke.Keys[len(revoke.Keys)-1])) // Of a member, that one is new even in a repeat.
-	if err := atomicfile.Write(mark, []byte(revoke.Member)); err != nil {
-		return err
-	}
-	err := send()
-	if kind := fault.KindOf(err); err == nil || kind == fault.Refused || kind == fault.BadInput {
-		return cmp.Or(err, os.Remove(mark))
-	}
-	return err
-}
-
-// checkHeard refuses to go by the folder's list while the journal may have a revocation that it lacks.
-func (f *Folder) checkHeard(revoked []string) error {
-	entries, err := os.ReadDir(f.Path("authority"))
-	for _, entry := range entries {
-		key, marked := strings.CutPrefix(entry.Name(), revokingMark)
-		if marked && !slices.Contains(revoked, key) {
-			member, _ := os.ReadFile(f.Path("authority", entry.Name())) // It is only for the message.
-			return cutShort(string(member))
-		}
-	}
-	return err
-}
-
-func cutShort(member string) error {
-	return fault.Refusedf("the revocation of %s was cut short, and may have been saved", member).
-		WithFix("first repeat that `cluster revoke`, `remove` or `rotate --finish`")
 }
 
 // Retirement returns the command that shuts out the earlier authority, with all that it has issued.

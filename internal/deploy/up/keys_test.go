@@ -84,7 +84,7 @@ func TestAnExportOfARevokedKeyNeedsItsHead(t *testing.T) {
 	start(t, "journal", "first", "--export", export, c.flag).expect(t, 0)
 	c.stop(syscall.SIGTERM)
 	home := must.Have(folder.Open(dir))
-	must.Have(0, home.NoteRevoked(must.Have(home.Revocation("replica-1")).Keys))
+	must.Have(0, home.NoteRevoked(must.Have(home.Revocation("replica-1", nil)).Keys))
 	var history journal.History
 	must.Have(0, json.Unmarshal(must.Have(os.ReadFile(export)), &history))
 	for head, code := range map[string]int{"": 3, history.Entries[0].Hash: 3, history.Head: 0} {

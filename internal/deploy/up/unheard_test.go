@@ -26,10 +26,10 @@ func TestNoRotationBeginsBeforeTheFolderHasHeardOfARevocation(t *testing.T) {
 		sent   journal.ShutOut
 		repeat []string
 	}{
-		{must.Have(home.Revocation("guest")), []string{"cluster", "revoke", dir, "guest"}},
+		{must.Have(home.Revocation("guest", nil)), []string{"cluster", "revoke", dir, "guest"}},
 		{must.Have(home.Retirement()), []string{"cluster", "rotate", dir, "--finish"}},
 	} {
-		if home.Revoking(c.sent, func() error { return context.Canceled }) == nil {
+		if home.Revoking(c.sent, func(journal.ShutOut) error { return context.Canceled }) == nil {
 			t.Fatal("an unanswered revocation succeeded")
 		}
 		expectMessage(t, 3, "cut short", "cluster", "rotate", dir)

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // A Generation is all the certificates that a member is issued between two revocations of its name, by whichever copy
@@ -33,4 +34,15 @@ func (g Generation) ID() string {
 		return ""
 	}
 	return fmt.Sprintf("%s#%d@%s", g.Name, g.Number, g.Cluster)
+}
+
+// ParseGeneration is the inverse of [Generation.ID]. It gives the zero value for a key.
+func ParseGeneration(id string) Generation {
+	name, rest, found := strings.Cut(id, "#")
+	digits, cluster, _ := strings.Cut(rest, "@")
+	number, err := strconv.Atoi(digits)
+	if !found || err != nil {
+		return Generation{}
+	}
+	return Generation{cluster, name, number}
 }
