@@ -233,3 +233,30 @@ func TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat(t *testing.T) {
 		t.Errorf("while replica-3 has its revoked key, it counts on %q", others)
 	}
 }
+
+func TestAnOldCopyRevokesTheKeysThatFollowedRevocationsWhichWereCutShort(t *testing.T) {
+	t.Parallel()
+	for _, cuts := range [][]int{{0}, {0, 0}, {2, 0}, {0, 3}} {
+		c := newCopies(t)
+		c.backUp(c.homes[0])
+		for _, messages := range cuts {
+			_ = c.revoke(c.homes[0], "replica-1", messages)
+			must.Have(c.issue(c.homes[0], "replica-1", ""))
+		}
+		must.Have(0, c.revoke(c.homes[1], "replica-1", whole))
+	}
+}
+
+func TestRivalRevocationsCountOnNoKeyThatOnlyOneCopyKnows(t *testing.T) {
+	for _, names := range [][]string{{"replica-1", "replica-2"}, {"operator", "alice"}} {
+		c := newCopies(t)
+		must.Have(c.issue(c.homes[0], "alice", pki.Operator))
+		c.backUp(c.homes[0])
+		must.Have(c.issue(c.homes[0], names[1], ""))
+		late := c.revocation(c.homes[0], names[0])
+		must.Have(0, c.revoke(c.homes[1], names[1], whole))
+		if err := c.send(c.homes[0], late, whole); fault.KindOf(err) != fault.Refused {
+			t.Errorf("the later revocation gets %v", err)
+		}
+	}
+}
