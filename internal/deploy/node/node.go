@@ -105,6 +105,7 @@ type frame struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Log = withFewRepeats(cfg.Log.With("node", cfg.Name))
 	cfg.remember()
+	defer cfg.Identity.Memory.Leave()
 	var early *port
 	if cfg.mayFoundAlone() {
 		if cfg.Listener != nil {

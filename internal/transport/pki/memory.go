@@ -14,6 +14,7 @@ type Memory struct {
 	known   bool
 	tellers []string
 	keep    func()
+	keeping sync.WaitGroup
 }
 
 // Learn notes that the journal has begun, on the word of the named member or, without a name, on the member's own.
@@ -24,10 +25,18 @@ func (m *Memory) Learn(teller string) {
 	if teller != "" && len(m.tellers) < mostTellers && !slices.Contains(m.tellers, teller) {
 		m.tellers = append(m.tellers, teller)
 	}
-	m.mu.Unlock()
 	if keep != nil {
-		keep()
+		m.keeping.Add(1)
+		defer m.keeping.Done()
+		defer keep() // A slow disk must not hold the lock.
 	}
+	m.mu.Unlock()
+}
+
+// Leave returns once nothing more is kept, since a question that outlasts its node may yet bring news.
+func (m *Memory) Leave() {
+	m.KeepBy(nil)
+	m.keeping.Wait()
 }
 
 // KeepBy has the next Learn call keep, which makes the memory outlast the process.
