@@ -81,6 +81,14 @@ var bugs = []bug{
 		from: "		c.pledged = asked\n", to: "", schedules: "TestCrampedDisks", caughtAs: "no progress",
 	},
 	{
+		name: "ask for no pledge after a recovery", file: "journal/replica/pledge.go",
+		from: " && c.cfg.Identity.Era == 0:", to: ":", script: "RecoveryBesideAFullDisk", caughtAs: "no read",
+	},
+	{
+		name: "lead with a part of a recovered journal", file: "journal/replica/members.go",
+		from: "c.store.origin.Copied &&", to: "false &&", script: "PartOfARecovered", caughtAs: "the survivor says",
+	},
+	{
 		name: "vote against a pledge", file: "journal/replica/startup.go",
 		from: " || c.breaksPledge(m)", to: "", script: "PledgeElectsNo", caughtAs: "violation",
 	},

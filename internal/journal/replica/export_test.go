@@ -3,6 +3,9 @@ package replica
 import (
 	"context"
 	"reflect"
+	"time"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // KeepCheckpoint puts the next checkpoint off, as a backup does.
@@ -31,4 +34,15 @@ func Lanes(m Message) []string {
 // LogReads is Raft's own count of the times that entries were read from the log.
 func (c *Core) LogReads() int64 {
 	return reflect.ValueOf(c.store.MemoryStorage).Elem().FieldByName("callStats").FieldByName("entries").Int()
+}
+
+// RefoundOn is Refound for any disk of the era before, with no commands.
+func RefoundOn(d disk.Disk, id Identity, machine StateMachine) error {
+	before := id
+	before.Era--
+	s, err := loadStore(d, before, machine, time.Now)
+	if err != nil {
+		return err
+	}
+	return s.refound(id, nil)
 }

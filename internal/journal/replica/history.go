@@ -92,7 +92,7 @@ func (c *Core) follows(p *peer, m *raftpb.Message, history uint64) bool {
 		return false
 	}
 	if p.log.origin.Index > c.store.origin.Index {
-		c.store.origin = p.log.origin
+		c.store.origin = ownOrigin{Origin: p.log.origin, Copied: true}
 	}
 	if c.history()&settled == 0 && m.GetTerm() >= c.raft.BasicStatus().GetTerm() {
 		c.store.label = history &^ settled

@@ -116,7 +116,8 @@ func (c *Core) majorityLost() bool {
 			empty++
 		}
 	}
-	return 2*empty > len(voters) && c.hasBegun() || c.allLost()
+	partial := c.store.origin.Copied && c.store.isFilling()
+	return 2*empty > len(voters) && (c.hasBegun() || partial) || c.allLost()
 }
 
 // hasBegun reports whether the replica has applied an entry that its history did not begin with.

@@ -65,9 +65,23 @@ func (o Origin) String() string {
 	return fmt.Sprintf("a backup of cluster %s up to entry %d (SHA-256 %016x...)", o.Cluster, o.Index, o.Hash)
 }
 
-func readOrigin(d disk.Disk) (origin Origin, err error) {
+// An ownOrigin is that of a replica's own log.
+type ownOrigin struct {
+	Origin
+	// Copied is set if it came from a leader. The log may then be only a part of it, and a later one may be lost.
+	Copied bool `json:"copied,omitempty"`
+}
+
+func readOrigin(d disk.Disk) (origin ownOrigin, err error) {
 	err = readJSON(d, originKey, &origin)
 	return origin, err
 }
 
-func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index, s.news()} }
+func (s *store) lineage() lineage {
+	return lineage{s.origin.Origin, s.lastIndex() > s.origin.Index, s.news()}
+}
+
+// isFilling reports whether the replica has started empty, and its log has yet to get past the origin.
+func (s *store) isFilling() bool {
+	return !s.lineage().continued && (s.origin.Copied || s.origin.Index == 0)
+}

@@ -19,8 +19,9 @@ import (
 // A pledge is no acknowledgement, so a majority still holds each committed entry. A restart forgets it, but that
 // replica then counts only together with all others, among whom is a holder. The three models check this.
 //
-// An empty replica is asked only after the first commit, which needed every disk. So its own has been lost, and the
-// pledge leaves it as if it had saved the entry before that.
+// An empty replica is asked only after the first commit, which needed every disk, or after a recovery. So its own has
+// been lost, and the pledge leaves it as if it had saved the entry before that. Point 11 keeps it from leading other
+// empty ones with what it gets of the origin.
 
 func (a point) before(b point) bool {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) < 0
@@ -29,7 +30,7 @@ func (a point) before(b point) bool {
 // pledgeWord is for the tag of a Raft message: the index that a heartbeat asks for, or that its reply pledges.
 func (c *Core) pledgeWord(to *peer, m *raftpb.Message) uint64 {
 	switch {
-	case m.GetType() == raftpb.MsgHeartbeat && !to.log.continued && !c.hasBegun(): // It may never have had a log.
+	case m.GetType() == raftpb.MsgHeartbeat && !to.log.continued && !c.hasBegun() && c.cfg.Identity.Era == 0:
 	case m.GetType() == raftpb.MsgHeartbeat && to.full && slices.Contains(c.electorate(), to):
 		return c.wantedPledge(m.GetTerm())
 	case m.GetType() == raftpb.MsgHeartbeatResp && m.GetTerm() == c.pledged.Term:
@@ -63,7 +64,7 @@ func (c *Core) hearPledgeWord(p *peer, m *raftpb.Message, index uint64) {
 		p.withheld.pledged = max(p.withheld.pledged, index)
 		c.recount()
 	case m.GetType() != raftpb.MsgHeartbeat || c.store.hard.GetTerm() != term:
-	case !c.hasBegun() && c.store.lineage().continued: // Point 11 needs every log to know of a commit.
+	case !c.hasBegun() && !c.store.isFilling(): // Point 11 needs every log to know of a commit.
 	case c.pledged.before(asked):
 		c.pledged = asked
 	}

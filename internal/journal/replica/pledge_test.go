@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -200,4 +201,51 @@ func TestAReplicaThatHasPledgedStillMakesUpAMajority(t *testing.T) {
 	s.run("BC")
 	s.save("C", "another", "BC")
 	s.heal("first", "step", "another")
+}
+
+// recovered returns a cluster that has yet to start after a recovery from A, whose journal is over 80 kB.
+func recovered(t *testing.T, all string) (s *script, drop string) {
+	s, drop = overfilled(t, all, "")
+	s.era = 1
+	survivor := s.actors["A"].disk
+	id := replica.Identity{Cluster: "script", Name: "A", Members: s.members, Era: s.era}
+	check(t, replica.RefoundOn(survivor, id, &list{}))
+	s.wipe(all[1:])
+	s.boot("A", survivor)
+	s.flying = nil
+	return s, drop
+}
+
+func TestARecoveryBesideAFullDiskStopsNoRead(t *testing.T) {
+	for i, free := range []int{2 << 10, 2 << 10, 30 << 10, 30 << 10} {
+		all, small := []string{"ABC", "ABCDE"}[i%2], []string{"C", "DE"}[i%2]
+		s, drop := recovered(t, all)
+		for _, name := range small {
+			s.actors[string(name)].disk.Limit(free)
+		}
+		s.run(all)
+		s.run(all)
+		if !s.read("A", all).ok || !s.read("B", all).ok {
+			t.Fatalf("with %d bytes on %s, no read is answered", free, small)
+		}
+		s.save("B", drop, all)
+		s.heal("first")
+	}
+}
+
+func TestAPartOfARecoveredJournalHidesNoLostMajority(t *testing.T) {
+	for _, free := range []int{2 << 10, 30 << 10} {
+		s, _ := recovered(t, "ABC")
+		s.actors["C"].disk.Limit(free)
+		s.run("ABC")
+		s.run("ABC")
+		s.save("A", "step", "ABC")
+		s.wipe("AB")
+		s.actors["C"].disk.Limit(1 << 20)
+		s.restart("C")
+		s.run("ABC")
+		if status := s.actors["C"].Status(); !status.MajorityLost {
+			t.Errorf("violation: with %d bytes, the survivor says %+v", free, status)
+		}
+	}
 }

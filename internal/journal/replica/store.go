@@ -69,7 +69,7 @@ type position struct {
 type store struct {
 	*raft.MemoryStorage
 	id     Identity
-	origin Origin
+	origin ownOrigin
 	label  uint64 // of its history
 	notes  notes
 	disk   disk.Disk
@@ -79,7 +79,7 @@ type store struct {
 	rosters
 
 	// The origin and the label are saved with the next entries, or the next checkpoint that is installed.
-	savedOrigin Origin
+	savedOrigin ownOrigin
 	savedLabel  uint64
 
 	hard       *raftpb.HardState
