@@ -22,8 +22,10 @@ func (l *Ledger) Continues(earlier *Ledger) error {
 			return fmt.Errorf("it holds entries of run %s that the journal lacks", run.Name)
 		}
 		later, _ := l.Run(run.Name) // It has entries, so it is there.
+		// A recovery raises every version, also if it has lost the earlier one.
+		movedOn := later.Version > run.Version && (Era(later.Version) == Era(run.Version) || run.Version <= shared)
 		for kind, study := range run.Studies {
-			if next, kept := later.Studies[kind]; !kept || next != study && later.Version <= run.Version {
+			if next, kept := later.Studies[kind]; !kept || next != study && !movedOn {
 				return fmt.Errorf("it holds a study of run %s that the journal lacks", run.Name)
 			}
 		}

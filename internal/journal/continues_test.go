@@ -56,6 +56,11 @@ func TestAStudyGivesWayOnlyToALaterOne(t *testing.T) {
 			if err := withStudies(later).Continues(withStudies(earlier)); (err == nil) != (later >= earlier) {
 				t.Errorf("%d studies in place of %d: %v", later, earlier, err)
 			}
+			recovered := withStudies(later)
+			recovered.Apply(must.Have(journal.Command{Recover: true}.Encode()))
+			if err := recovered.Continues(withStudies(earlier)); later <= earlier && (err == nil) != (later == earlier) {
+				t.Errorf("after a recovery, %d studies in place of %d: %v", later, earlier, err)
+			}
 		}
 	}
 }
