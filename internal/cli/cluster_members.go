@@ -94,8 +94,9 @@ type members struct {
 	home *folder.Folder
 	// revoked is the journal's list.
 	revoked []string
-	// missedEra is set for a folder that has missed a recovery, and so may change nothing about the replicas.
-	missedEra error
+	// astray says why the folder cannot follow the roster, as after a recovery that it has missed. It may then change
+	// no member, and revoke no replica. A lost key of anybody else can still be revoked.
+	astray error
 }
 
 // withMembers is the way to the journal for every change of members or keys. The folder may be an old copy, and the
@@ -107,16 +108,17 @@ func withMembers(ctx context.Context, home *folder.Folder, use func(context.Cont
 				return err
 			}
 		}
-		roster, err := client.Roster(ctx)
+		all, err := client.Revocations(ctx)
 		if err != nil {
 			return err
 		}
-		all, err := client.Revocations(ctx)
-		m := members{client, home, journal.KeysOf(all), home.CheckEra(roster)}
-		if m.missedEra == nil {
-			_, err = m.adopt(roster, err)
+		m := members{Client: client, home: home, revoked: journal.KeysOf(all)}
+		roster, err := client.Roster(ctx)
+		m.astray = cmp.Or(err, home.CheckEra(roster))
+		if m.astray != nil {
+			return use(ctx, m)
 		}
-		if err != nil {
+		if _, err := m.adopt(roster, nil); err != nil {
 			return err
 		}
 		return use(ctx, m)
@@ -154,7 +156,7 @@ func unfollowed(err error) error {
 
 func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {
 	layout, err := m.home.Layout()
-	if err := cmp.Or(m.missedEra, err); err != nil {
+	if err := cmp.Or(m.astray, err); err != nil {
 		return replica.Roster{}, err
 	}
 	change.Known = layout.Seats()

@@ -92,8 +92,8 @@ func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, 
 	if err != nil || revoke.Role != string(pki.Replica) {
 		return revoke, err
 	}
-	if m.missedEra != nil {
-		return revoke, m.missedEra
+	if m.astray != nil {
+		return revoke, m.astray
 	}
 	if embedded.Hosting(ctx) && slices.Contains(m.revoked, revoke.Keys[0]) {
 		revoke.Needed = 0 // No replica runs on a saved key, and the folder has no valid one for this to lose.

@@ -31,7 +31,7 @@ func TestTheLastReleaseCanFollowARecoveryInAnUpgrade(t *testing.T) {
 	ledger := journal.NewLedger()
 	data, none := recovery.Survivors[0], func() ([][]byte, error) { return nil, nil }
 	check(t, replica.Refound(data, must.Have(replica.Inspect(data)).Identity, ledger, none)) // This replays the log.
-	if ledger.Format() != journal.CommandFormat-1 || len(ledger.Revocations()) != 6 {        // keys and generations
+	if ledger.Format() != journal.CommandFormat-1 || len(ledger.Revocations()) != 9 {        // a key and two generations each
 		t.Errorf("the log has format %d, and revokes %v", ledger.Format(), ledger.Revocations())
 	}
 }

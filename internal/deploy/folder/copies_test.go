@@ -87,7 +87,8 @@ func (c *copies) send(home *folder.Folder, revoke journal.ShutOut, messages int)
 	before := c.saved()
 	err := home.Revoking(revoke, func(write journal.ShutOut) error {
 		var outcome journal.Outcome
-		if messages -= 2; messages >= -1 {
+		messages -= 2
+		if messages >= -1 {
 			command := journal.Command{ShutOut: &write, Format: journal.CommandFormat}
 			outcome, _ = c.ledger.Apply(must.Have(json.Marshal(command))).(journal.Outcome)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // Revocation returns the command that shuts out every certificate that a member has had, given the keys that the
-// journal has revoked, and those that the voters show. It leaves the cluster one operator, and a majority of its voters.
+// journal has revoked, and those that the voters show. It leaves one operator, and a majority of the voters.
 func (f *Folder) Revocation(name string, saved []string, shown ...pki.Holder) (journal.ShutOut, error) {
 	names, err := f.IssuedTo()
 	revoked, listErr := f.revokedKeys()

@@ -204,8 +204,11 @@ func TestAReplicaThatHasPledgedStillMakesUpAMajority(t *testing.T) {
 }
 
 // recovered returns a cluster that has yet to start after a recovery from A, whose journal is over 80 kB.
-func recovered(t *testing.T, all string) (s *script, drop string) {
-	s, drop = overfilled(t, all, "")
+// It takes a checkpoint after every so many entries.
+func recovered(t *testing.T, all string, every int) (s *script, drop string) {
+	s = newScriptWith(t, all, func(cfg *replica.CoreConfig) { cfg.CheckpointEvery = every })
+	s.save("A", "first", all)
+	_, drop = s.upload("A", randomBlobs(20, 4<<10), all)
 	s.era = 1
 	survivor := s.actors["A"].disk
 	id := replica.Identity{Cluster: "script", Name: "A", Members: s.members, Era: s.era}
@@ -217,16 +220,16 @@ func recovered(t *testing.T, all string) (s *script, drop string) {
 }
 
 func TestARecoveryBesideAFullDiskStopsNoRead(t *testing.T) {
-	for i, free := range []int{2 << 10, 2 << 10, 30 << 10, 30 << 10} {
-		all, small := []string{"ABC", "ABCDE"}[i%2], []string{"C", "DE"}[i%2]
-		s, drop := recovered(t, all)
+	for i := range 8 {
+		all, small, free := []string{"ABC", "ABCDE"}[i%2], []string{"C", "DE"}[i%2], []int{2 << 10, 30 << 10}[i/2%2]
+		s, drop := recovered(t, all, []int{8, 100}[i/4])
 		for _, name := range small {
 			s.actors[string(name)].disk.Limit(free)
 		}
 		s.run(all)
 		s.run(all)
 		if !s.read("A", all).ok || !s.read("B", all).ok {
-			t.Fatalf("with %d bytes on %s, no read is answered", free, small)
+			t.Fatalf("violation: with %d bytes on %s, no read is answered", free, small)
 		}
 		s.save("B", drop, all)
 		s.heal("first")
@@ -234,8 +237,9 @@ func TestARecoveryBesideAFullDiskStopsNoRead(t *testing.T) {
 }
 
 func TestAPartOfARecoveredJournalHidesNoLostMajority(t *testing.T) {
-	for _, free := range []int{2 << 10, 30 << 10} {
-		s, _ := recovered(t, "ABC")
+	for i := range 4 {
+		s, _ := recovered(t, "ABC", []int{8, 100}[i/2])
+		free := []int{2 << 10, 30 << 10}[i%2]
 		s.actors["C"].disk.Limit(free)
 		s.run("ABC")
 		s.run("ABC")
