@@ -221,7 +221,8 @@ func recovered(t *testing.T, all string, every int) (s *script, drop string) {
 
 func TestARecoveryBesideAFullDiskStopsNoRead(t *testing.T) {
 	for i := range 8 {
-		all, small, free := []string{"ABC", "ABCDE"}[i%2], []string{"C", "DE"}[i%2], []int{2 << 10, 30 << 10}[i/2%2]
+		all, small := []string{"ABC", "ABCDE"}[i%2], []string{"C", "DE"}[i%2]
+		free := []int{2 << 10, 30 << 10}[i/2%2]
 		s, drop := recovered(t, all, []int{8, 100}[i/4])
 		for _, name := range small {
 			s.actors[string(name)].disk.Limit(free)
