@@ -20,7 +20,8 @@ func (s *stateReading) lookAtNewState(row *hostRow, copied time.Time) []string {
 	}
 	oldest := s.oldestOf(slices.Sorted(maps.Keys(s.trusted)))
 	first, made := s.cameWith(oldest), s.trusted[oldest].Since
-	if made.Unix() <= 0 && signsWithout(s.states[0], first) { // Undated keys may have come just before the copy.
+	// Undated keys may have come just before the copy. A look in the same second would be taken for the copy itself.
+	if made.Unix() <= 0 && signsWithout(s.states[0], first) || !copied.IsZero() && !made.Before(copied) {
 		made = copied.Add(-time.Second)
 	}
 	if made.Unix() <= 0 || s.vouchersOf(row, oldest) != nil ||

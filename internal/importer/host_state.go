@@ -97,7 +97,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	if s.hasDrawnClock && len(s.pending)+len(looks) > 0 {
 		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
 	}
-	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(saved, im.Observed)), looks...))
+	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(written, im.Observed)), looks...))
 	// It may have learned more than it could write, and a stale state does not show that a new key is still in use.
 	isStale := reason != "" && !written.IsZero() && written.Before(im.Observed)
 	if isStale && (row.isReadOnly() || s.Plan == nil || !within(trusted, s.states[0].Signers)) {

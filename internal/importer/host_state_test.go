@@ -369,6 +369,22 @@ func TestAStateMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
 	}
 }
 
+// It is copied before its next probe, so its row has the very second in which the state was made.
+func TestAStateThatIsCopiedOnTheDayOfItsMakingClearsNoEarlierTime(t *testing.T) {
+	p := rolloverPlan(t)
+	for _, files := range []string{
+		strings.Replace(unboundCopy(75.4, 75.4, 2, 0, 75.4), "1600000000", fmt.Sprint(onDay(75.4).Unix()), 1),
+		strings.Replace(bindCopy(76.4, 75.4), "20200101000000", onDay(75.4).Format("20060102150405"), 1),
+		strings.Replace(bindCopy(76.39, 75.4), "20200101000000", onDay(75.4).Format("20060102150405"), 1),
+	} {
+		row := csvOf(stateRow(t, files, 75-1.0/24, ""))
+		first, later := lastVerdict(t, p, row, "id\na"), lastVerdict(t, p, "id\na", row)
+		if first != "unknown" || later != first {
+			t.Errorf("it is %s, and %s as an update:\n%s", first, later, row)
+		}
+	}
+}
+
 // Its owner listed only the new key on some day, perhaps while the old one signed. BIND then took both from a set.
 func TestANewStateDoesNotShowAnOldKeyInItsImage(t *testing.T) {
 	p := rolloverPlan(t)

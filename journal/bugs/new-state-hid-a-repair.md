@@ -24,4 +24,6 @@
 
 The tests are `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` and `TestANewStateDoesNotShowAnOldKeyInItsImage`. Three older ones demand the look's new form, and one of them no longer a needless `unknown` after the revocation.
 
+A host that was copied before its next probe, on a date without an hour, had that look in the second of its own, so it was dropped. It now comes a second sooner (`TestAStateThatIsCopiedOnTheDayOfItsMakingClearsNoEarlierTime`).
+
 **What no file shows.** Knot dates no trusted key, so a repaired state with both keys is that of a sound host. So is a signal.
