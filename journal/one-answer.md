@@ -49,3 +49,4 @@ All on a cluster of `up`, with the forms filled in and sent in the browser.
 | C18 | Tried each of the five | A banner for the viewer, an error without a flag, no chart without limits, "did you mean "switch"?", and both resolvers found |
 
 That found three more, now fixed: the search showed no trouble for a resolver with a lack, a phase's links dropped its seed, and the one page's share of exposed users read as exact although others may be.
+Reading the change again found a fourth: `owners RUN-seed-2` lacked the signals of `owners RUN --seed 2`.

@@ -54,6 +54,8 @@ func TestSignalsContradictAnOwnerOnEverySeed(t *testing.T) {
 	given := observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}, SaveIn: cluster}
 	must.Have(must.Have(observe.Compare(ctx, run, given)).Save(ctx, cluster, ""))
 	demand(t, "the owners", wordsOf(get(t, address)), "tiny contradicted")
+	demand(t, "the seed's own run", wordsOf(get(t, strings.Replace(address, "=first", "=first-seed-2", 1))),
+		"tiny contradicted")
 	demand(t, "the search", wordsOf(get(t, strings.Replace(address, "owners?", "search?q=tiny&", 1))), "at-risk its signals")
 }
 

@@ -86,6 +86,7 @@ func (r Run) Following(owner Run) Run {
 	}
 	r.Saved = min(owner.Saved, len(r.Phases)-1)
 	r.Actual, r.Signals = owner.Actual, owner.Signals
+	r.Lacks, r.KeyTags = owner.Lacks, owner.KeyTags
 	r.Watch, r.Origin = owner.Watch, owner.Origin
 	r.Phases = slices.Clone(r.Phases)
 	for i := range r.Phases[:r.Saved+1] {

@@ -112,7 +112,7 @@ func (c *Choice) SummaryIn(ctx context.Context, svc service.Service) (journal.Sa
 	if svc == nil || c.Whole.Signals == nil {
 		return c.Summary, nil
 	}
-	history, err := svc.Journal(ctx, c.Whole.Name)
+	history, err := svc.Journal(ctx, cmp.Or(c.Whole.SeedOf, c.Whole.Name))
 	return history.LastSummary(), err
 }
 
