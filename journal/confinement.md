@@ -24,6 +24,10 @@ talks to a journal. One that must show a result or stop other programs gets 5 s.
 - The console's ranking was stopped although it fitted. It was encoded whole to be weighed, which nobody had noticed.
 - A `watch --once` that was stopped within its captures printed "no departure" for the rest, and a command that was left
   behind printed no error under `--json`. The old guard had dropped the result and kept the streams. Both are as before.
+- The test that kills a tool after each change on disk traced only the main thread, on which a command no longer runs. It
+  now follows every thread, and so also kills at the changes of the tool's own nodes.
+
+**Cost.** A rehearsal of the example took a median of 4.58 s against 4.52 s, within the spread of three runs on 32 cores.
 
 **What is left.** With 64 MiB, a command has mapped 70 to 130 MiB by the time that it is stopped. A request cannot be left
 behind, so code that ignores its context must ask for room first. A request that never fits and has no line gets 503.

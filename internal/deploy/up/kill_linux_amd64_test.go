@@ -2,6 +2,7 @@ package up_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -22,35 +23,38 @@ import (
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
-// This keeps a command's own work on the one thread that killAfter traces.
-func init() { runtime.LockOSThread() }
-
 // killAfter runs a command, and kills it once it has changed so many names on disk. It reports whether it got there.
 func killAfter(changes int, args ...string) bool {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	cmd := exec.Command(must.Have(os.Executable()), args...)
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), asCommand+"=1"), &syscall.SysProcAttr{Ptrace: true}
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), asCommand+"=1"), &syscall.SysProcAttr{Ptrace: true, Setpgid: true}
 	must.Have(0, cmd.Start())
-	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }() // It may have ended by itself.
+	defer cmd.Process.Release() //nolint:errcheck // The loop has waited for it.
 	calls := []uint64{syscall.SYS_RENAMEAT, syscall.SYS_LINKAT, syscall.SYS_UNLINKAT}
-	for pid := cmd.Process.Pid; ; {
+	for { // It follows every thread, until all have ended.
 		var status syscall.WaitStatus
-		if _, err := syscall.Wait4(pid, &status, 0, nil); err != nil || !status.Stopped() {
-			return false
+		thread, err := syscall.Wait4(-cmd.Process.Pid, &status, syscall.WALL, nil)
+		switch {
+		case errors.Is(err, syscall.ECHILD):
+			return changes == 0
+		case err != nil || !status.Stopped() || changes == 0:
+			continue
 		}
 		var call syscall.PtraceRegs
 		signal := status.StopSignal()
-		if signal == syscall.SIGTRAP {
+		if signal == syscall.SIGTRAP || signal == syscall.SIGSTOP { // A new thread begins with the second.
 			signal = 0
-			if syscall.PtraceGetRegs(pid, &call) == nil && call.Rax == 0 && slices.Contains(calls, call.Orig_rax) {
+			_ = syscall.PtraceSetOptions(thread, syscall.PTRACE_O_TRACECLONE) // It may have ended.
+			if syscall.PtraceGetRegs(thread, &call) == nil && call.Rax == 0 && slices.Contains(calls, call.Orig_rax) {
 				changes--
 			}
 		}
 		if changes == 0 {
-			return true
+			_ = cmd.Process.Kill() // It may have ended by itself.
+		} else {
+			_ = syscall.PtraceSyscall(thread, int(signal)) // The next wait tells.
 		}
-		_ = syscall.PtraceSyscall(pid, int(signal)) // The next wait tells.
 	}
 }
 
