@@ -21,6 +21,6 @@
 - So does a busy, sound source whose jump was saved without captures from before the step.
 - Folders that are numbered, or dated without a year first, are different places.
 - A calm capture that was saved before an older jump lifts that only when it is watched again.
-- The list has more for each source, so it is compressed. The gate reads only its addresses.
+- The list has more for each source, so it is compressed. The gate reads only its addresses. With 50,000 jumps, the first look took 1.5 processor seconds for 1.3, and the next 2.5 for 1.4, in one run each.
 
 **What cannot be told.** Two sites with one address, in the same subfolder and never there at once, give the same input as one site. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.
