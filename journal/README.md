@@ -134,6 +134,7 @@ Read these ten first:
 | [abandoned-runs](abandoned-runs.md) | What becomes of runs that nobody awaits, or that do not fit |
 | [confinement](confinement.md) | How every command and route is held to the budget |
 | [memory-budget](memory-budget.md) | How caches and runs share a node's memory |
+| [fitting-somewhere](fitting-somewhere.md) | What a play's memory is reckoned to be, and when a run stops for it |
 | [sweeps](sweeps.md) | How a sweep's rehearsals share the workers |
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |

@@ -8,8 +8,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate.
 - At 200 ms, with 1% loss and a slow disk, a failover can still take over 3 s: after several lost packets, or when [an entry of the lost leader comes a second late](bugs/late-heartbeat-split-the-election.md). `remedy` takes about 12 round trips for each trial, and `amend --update` 33 from a region without a replica.
-- One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
-- A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
+- `recurring-tenfold` may pass a budget of 12 GiB. [The account of a play's memory](fitting-somewhere.md) leaves out its shares, and `harmBelow` ignores `--threads`. A phase's records still travel whole.
 - A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start.
 - Founders that d9cac0c3 removed ask the coordinators only once, as they start. The spin models do not cover founding.
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements did not repeat that.
@@ -24,7 +23,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - [Sweeps](whole-runs.md): a whole run counts on 1 KB a resolver, even without overload. Two coordinators claim up to a fifth of the runs at once, and the loser logs a needless warning.
 - [A moved date](trails.md) still costs one pass. It also casts troupes if the step changes the root, or if the earlier play passed over a calm from there on.
 - [On small machines](small-machines.md#what-stands-in-the-way) a rehearsal is four times its limit, and losing the leader can add over 3 s to a `go`. Spares and the shared adding up of a census show no gain in calm runs. A call that the fault rig repeated by mistake crashed a coordinator, which was not traced.
-- `TestATroupeWithASpareIsNotCastAgain` now needs only one spare to be cast, and could miss a recast under the same seat. No test fails without the guard `Reached == frontier` in `play.round`, or with a bug planted in how tallies by home treat wrong clocks.
+- No test fails with a bug planted in how tallies by home treat wrong clocks.
 - `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md). Three threads did not repeat that. `expired-copies` takes 1.4 times as long, since each resolver lists the expiries for itself.
 - The check of luck makes an update of one row [cost about three times what it did](asking-again.md). Its rolls could be revised for the changed rows.

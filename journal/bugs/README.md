@@ -9,6 +9,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-caches-memory-of-bad-data-was-forgotten](a-caches-memory-of-bad-data-was-forgotten.md) | A cache's memory of a retired site's bad data did not reach its clients |
 | [a-copy-cleared-a-doubt-in-two-more-ways](a-copy-cleared-a-doubt-in-two-more-ways.md) | A copy cleared a doubt in two more ways |
 | [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
+| [a-distant-crews-travel-counted-as-work](a-distant-crews-travel-counted-as-work.md) | A distant crew's travel counted as work |
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
 | [a-finished-report-seemed-stalled](a-finished-report-seemed-stalled.md) | A finished report seemed to have stalled |
 | [a-forwarder-lacked-a-key-anyway](a-forwarder-lacked-a-key-anyway.md) | A forwarder that had fallen back was sure to lack a key |
@@ -21,6 +22,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-lenient-caches-home-decided](a-lenient-caches-home-decided.md) | A client validated by the home of a cache that takes an expired set |
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
+| [a-play-kept-its-jobs-scenes](a-play-kept-its-jobs-scenes.md) | A play kept the scenes of earlier rounds |
 | [a-play-overtook-its-own-stop](a-play-overtook-its-own-stop.md) | A play overtook its own stop |
 | [a-preview-said-there-was-no-promise](a-preview-said-there-was-no-promise.md) | A preview said that there was no promise |
 | [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
@@ -363,6 +365,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [look-redrew-the-hour-of-the-probes](look-redrew-the-hour-of-the-probes.md) | A look drew the hour of the probes anew |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
 | [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
+| [lotteries-outgrew-a-worker](lotteries-outgrew-a-worker.md) | Lotteries side by side outgrew a worker |
+| [runs-stopped-beside-enough-memory](runs-stopped-beside-enough-memory.md) | Runs stopped although the cluster had the memory |
 | [saved-jumps-were-lost](saved-jumps-were-lost.md) | Saved jumps were lost without news of their sources |
 | [shared-address-lifted-a-lag](shared-address-lifted-a-lag.md) | One program's signal lifted the lag of another at its address |
 | [lost-marks-let-a-journal-begin-again](lost-marks-let-a-journal-begin-again.md) | A journal began again wherever its mark was missing |
