@@ -683,6 +683,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signer-passed-for-built-in-key](signer-passed-for-built-in-key.md) | The plan's first signer passed for a built-in key |
 | [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
 | [silent-replica-passed-for-full](silent-replica-passed-for-full.md) | A silent replica passed for a full one |
+| [site-and-journal-disagreed](site-and-journal-disagreed.md) | The folder and the journal disagreed about keys, and the journal stayed down |
 | [sites-that-showed-the-step-were-not-compared](sites-that-showed-the-step-were-not-compared.md) | Sites that showed the next step were not held to each other |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slipped-promise-held-from-first-date](slipped-promise-held-from-first-date.md) | A promise that had slipped still held from its first date |
@@ -722,6 +723,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [steady-root-spared-the-replays](steady-root-spared-the-replays.md) | A steady root spared a large resolver its replays |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |
 | [stock-appliances-got-no-verdict](stock-appliances-got-no-verdict.md) | Stock Pi-hole 6 and OPNsense got no verdict |
+| [stopped-node-wrote-its-mark](stopped-node-wrote-its-mark.md) | A node wrote into its folder after it had stopped |
 | [stopped-nodes-of-a-test-were-woken](stopped-nodes-of-a-test-were-woken.md) | The nodes that a test of `up` had stopped could be woken from outside |
 | [stories-told-of-unplayed-time](stories-told-of-unplayed-time.md) | Stories, exports and pages told of time that was not played |
 | [storm-behind-caches-was-undecided](storm-behind-caches-was-undecided.md) | A storm behind 300 caches was `undecided`, although it fails nearly everybody |

@@ -28,9 +28,9 @@ A generation is revoked as one more key, `alice#0@CLUSTER`. So the lists, the ju
 | The cluster's name is part of it | A backup brings its revocations into a new cluster, whose `replica-1` would be shut out from its start. |
 | Certificates that a command keeps in memory have none | They bear the name of the user who runs it. Revoking a member of that name would lock an older folder's admin out. |
 | A repeat revokes a further generation | The backup may have been taken between a revocation and the next `issue`. |
-| `issue` refuses after a revocation that was cut short | That may have shut out the generation of the new key. |
+| `issue` refuses after a revocation that was cut short, but for a replica | That may have shut out the generation of the new key. |
 
-**Tests.** `TestARevocationReachesTheKeysThatAnyCopyOfTheFolderIssued` draws backups, new keys, moves and unheard revocations. On real processes there are `TestAFolderThatMissedANewKeyRevokesThatToo`, `TestARemovalShutsOutANodeThatAnotherCopyAdded` and `TestAFolderThatMissedARevocationRotatesNothing`, which now demands that the unknown key is refused. `TestARecoveryShutsOutAKeyThatAnotherCopyIssued` covers `recover`.
+**Tests.** `TestCopiesOfTheFolderAgreeWithTheJournalWhateverIsCutShort` draws backups, new keys, moves and unheard revocations. On real processes there are `TestAFolderThatMissedANewKeyRevokesThatToo`, `TestARemovalShutsOutANodeThatAnotherCopyAdded` and `TestAFolderThatMissedARevocationRotatesNothing`, which now demands that the unknown key is refused. `TestARecoveryShutsOutAKeyThatAnotherCopyIssued` covers `recover`.
 
 **What that broke.** A tester of the fix found two new faults. A repeat now always lists a fresh generation, so the ledger always counts who would be left.
 
@@ -39,7 +39,7 @@ A generation is revoked as one more key, `alice#0@CLUSTER`. So the lists, the ju
 | A folder that had missed new keys of two of three replicas could neither revoke, issue nor rotate. | It counted only on keys that it knew. | It also counts on a voter that shows a valid key in a handshake, by its generation. Trusting the leader's check alone would let two revocations at once each rely on the other's replica. Where a command runs the replicas itself, a repeat needs nobody. |
 | It revoked the last operator, whom it knew as a viewer. | The role came from the revoked certificate. | A name whose known key is revoked may be an operator's, so one must be left. The refusal says how to issue one. |
 
-The tests are `TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat`, `TestAFolderThatMissedNewKeysOfMostReplicasRevokesThem` and `TestAFolderThatMissedANewRoleSparesTheLastOperator`. Revoking a replica costs two more rounds of handshakes. A folder that has missed a name's first `issue` with another role, and no revocation, can still revoke the last operator.
+The tests are `TestAReplicaWithAnUnknownKeyIsCountedOnOnlyIfItShowsThat`, `TestAFolderThatMissedNewKeysOfMostReplicasRevokesThem` and `TestAFolderThatMissedANewRoleSparesTheLastOperator`. Revoking a replica costs two more rounds of handshakes. [A later fix](site-and-journal-disagreed.md) has replaced both rules.
 
 **Cost.** Each revocation, and each repeat, adds one entry to the list. `issue` and `move` need no cluster, so a folder that has missed a member's revocation gives it a key that is refused, until the member is revoked again. So does 42831560, for a member that this release has revoked.
 

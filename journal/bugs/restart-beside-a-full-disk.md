@@ -27,4 +27,14 @@
 
 **Too narrow at first.** A tester of the fix emptied the full replica, whose volume then took no checkpoint. It never applied an entry, and so never pledged, since point 11 needs every disk to know of a commit. Now an empty replica pledges too, but is asked only by a leader that knows of a commit. That took every disk, so the empty one has lost its own, and is as if it had saved the marker before that. This was argued and simulated: the models let empty disks pledge already. `TestCrampedDisks` had exempted such a replica, and now empties some. See also `TestARestartBesideAnEmptiedFullDiskStopsNoRead`, `TestAnEmptiedFullDiskHidesNoLostMajority` and `TestNoJournalBeginsOnThePledgeOfAnEmptyDisk`.
 
-**Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal (`TestFiveReplicasReadWithOneDownOneFullAndOneRestarted`, expected to fail). The only way considered is the last in the table. Of three, one that is down beside a full one stops reads too, since a new leader must first commit an entry (`TestReadsOutliveTheLeaderBesideAFullDisk`, likewise). No fix was tried for that. On real processes, `runs` exited 4 whichever of the two was down, and answered 0.8 s after its return. The leader and the full replica must run this release, and that one must be able to save a vote. If it has a log, it must have applied an entry. If it alone has the longest log, it must also be able to save an empty entry.
+**After a recovery** nobody knows of a commit, so no empty replica was asked, and one small volume stopped everything. A tester showed that on real processes. But all disks except the survivor's are lost by then, so an empty one is now asked at once. That alone would have been unsafe: the full replica may get a part of the recovered journal, and would lead with that once the two others had lost their disks. So a replica notes that its origin is a copy, and until its log has got past that it leads no majority of empty ones. This was argued and scripted, and not modelled. `TestARecoveryBesideAFullDiskStopsNoRead` and `TestAPartOfARecoveredJournalHidesNoLostMajority` each catch a planted bug.
+
+**Reads with one of three down and one full** were tried, and stay open.
+
+| Try | Result |
+|---|---|
+| A new leader answers from what it has applied, once a poll confirms it | A stale read. Its last entry may have been confirmed, or be on no other disk, and neither replica can tell which. `TestNoReadBesideAFullDiskGuessesWhatTheLostLeaderSaved` shows that, and the try is kept as a planted bug. So no rule serves every such read. |
+| The same, only while all its unapplied entries are empty | It passes that test and the expected failure. On real processes plain HTTP then got 200, for 503 before. But `runs` still exited 4, since a command first needs the revoked keys from a majority that has read the journal. |
+| The full replica gives its list once it has applied all that it holds | Not built. It looks sound, since any majority has a holder. But that replica must then admit callers by an old list, and `cluster revoke` must stop taking its answer for knowledge. A mistake there lets a revoked key in, for reads under two faults. The second try was dropped with it. |
+
+**Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal (`TestFiveReplicasReadWithOneDownOneFullAndOneRestarted`, expected to fail). The only way considered is the last in the table. Of three, one that is down beside a full one stops reads too, since a new leader must first commit an entry (`TestReadsOutliveTheLeaderBesideAFullDisk`, likewise). On real processes, `runs` exited 4 whichever of the two was down, and answered 0.8 s after its return. The leader and the full replica must run this release, and that one must be able to save a vote. If it has a log, it must have applied an entry. If it alone has the longest log, it must also be able to save an empty entry.

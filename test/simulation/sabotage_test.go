@@ -89,6 +89,12 @@ var bugs = []bug{
 		from: "c.store.origin.Copied &&", to: "false &&", script: "PartOfARecovered", caughtAs: "the survivor says",
 	},
 	{
+		name: "read before the new leader's first commit", file: "journal/replica/requests.go",
+		from:   "c.raft.ReadIndex(r.token)",
+		to:     "r.leader = pollWord{term: now.term, commit: c.applied, roster: c.store.roster.Version}; c.poll()",
+		script: "GuessesWhatTheLostLeader", caughtAs: "a read gives",
+	},
+	{
 		name: "vote against a pledge", file: "journal/replica/startup.go",
 		from: " || c.breaksPledge(m)", to: "", script: "PledgeElectsNo", caughtAs: "violation",
 	},

@@ -140,6 +140,27 @@ func TestReadsOutliveTheLeaderBesideAFullDisk(t *testing.T) {
 	s.save("B", "step", "ABC")
 }
 
+// B holds a last step that A may have confirmed, or that A may lack. Nothing that B or C has seen tells which.
+func TestNoReadBesideAFullDiskGuessesWhatTheLostLeaderSaved(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		s, _ := overfilled(t, "ABC", "C")
+		s.actors["A"].hung = !confirmed
+		s.hold = func(m replica.Message) bool {
+			return m.To == "B" && slices.Contains(s.actors["A"].machine.read(), "step")
+		}
+		if s.propose("A", "step", "AB").ok != confirmed {
+			t.Fatalf("the step is confirmed: %t", !confirmed)
+		}
+		s.hold = nil
+		for range 20 {
+			s.pass(10, "BC", "BC")
+			if s.read("B", "BC").ok && slices.Contains(s.actors["B"].machine.read(), "step") != confirmed {
+				t.Fatalf("violation: a read gives %q", s.actors["B"].machine.read())
+			}
+		}
+	}
+}
+
 func TestFiveReplicasReadWithOneDownOneFullAndOneRestarted(t *testing.T) {
 	s, _ := overfilled(t, "ABCDE", "D")
 	s.restart("B")
