@@ -62,6 +62,7 @@ Read these ten first:
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [evidence-as-facts](evidence-as-facts.md) | Why an update only adds dated facts, and how those are stored |
+| [checking-the-evidence](checking-the-evidence.md) | What random histories and real resolvers show of the rules of evidence |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [previewing-amendments](previewing-amendments.md) | How an amendment is shown before it is saved |
 | [sites-that-arrive](sites-that-arrive.md) | How a site arrives or changes in mid-rollover |

@@ -50,4 +50,4 @@ Processor seconds for 100,000 rows, a fifth of them behind caches, by one run of
 | A first update with signals | 2.8 | 3.4 |
 | A fifth | 3.8 | 8.4 |
 
-The aim was at most twice. At the fifth update, deriving the former rows, drawing the forecasts and playing them take about equal shares of the rest. A forecast that confirms the next one could be left out at all three stages, if that could be told without a list of exceptions.
+The aim was at most twice, which [later figures](checking-the-evidence.md#cost) meet. At the fifth update, deriving the former rows, drawing the forecasts and playing them take about equal shares of the rest. A forecast that confirms the next one could be left out at all three stages, if that could be told without a list of exceptions.

@@ -65,6 +65,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
+- After an upgrade from 2ef3e40e, [7 of 12,000 histories](checking-the-evidence.md#left) validate where neither release alone says so.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**
@@ -74,7 +75,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
 - A sweep over HTTP holds its variants until it ends, so large writes at that replica may get 503 meanwhile. A request that never fits, and that [only its confinement](confinement.md) stops, gets 503 and not 409.
-- [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states.
+- [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states. [One in a hundred](checking-the-evidence.md) fails where its row validates, mostly by the hour of a timer.
 - A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
 
