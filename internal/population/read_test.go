@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -226,7 +227,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 		t.Errorf("manifest: %v", err)
 	}
 	pop := must.Have(combine("i.csv", "id\nx\n"))
-	replaceChunk(pop, append([]byte{population.Format + 1}, "different"...))
+	replaceChunk(pop, append([]byte{store.NewestFormat + 1}, "different"...))
 	if err := pop.Check(testPlan()); err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("chunk: %v", err)
 	}

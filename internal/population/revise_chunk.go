@@ -156,10 +156,10 @@ func (v *reviser) apply(
 		return fault.BadInputf("duplicate id").WithFix("remove or rename this row or the one in %s", storedName)
 	}
 	next, added, err := c.adder.Add(*record, row, v.now)
-	for _, f := range entry.Facts {
-		added = added.With(f)
+	*record, entry.Facts = next, slices.Grow(entry.Facts, len(added))
+	for _, f := range added {
+		entry.Facts = entry.Facts.With(f)
 	}
-	*record, entry.Facts = next, slices.Clone(added)
 	return err
 }
 

@@ -64,15 +64,27 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 			}
 		}
 	}
-	if v.adding && len(m.copies) > 0 {
-		r := m.copies[0]
-		return sharesSignals(r.ID).At(v.files[r.File], int(r.Line)).WithFix("send this file with --update")
+	if v.adding {
+		if r, found := m.firstWithKeys(); found {
+			return sharesSignals(r.ID).At(v.files[r.File], int(r.Line)).WithFix("send this file with --update")
+		}
+		m.copies = nil
 	}
 	v.news = append(v.news, m.copies...)
 	if !slices.IsSortedFunc(v.news, inventory.Compare) {
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
 	return cmp.Or(m.records.err, m.networks.err)
+}
+
+// firstWithKeys returns a copy that cannot be left out.
+func (m *signalMatcher) firstWithKeys() (inventory.Row, bool) {
+	for _, r := range m.copies {
+		if r.HasDatedSignal() {
+			return r, true
+		}
+	}
+	return inventory.Row{}, false
 }
 
 func sharesSignals(id string) *fault.Error {
@@ -119,10 +131,11 @@ func (r *Roster) checkNewcomers(ctx context.Context, next *Roster) error {
 	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 {
 		return err
 	}
-	if err := m.welcome(); err != nil || len(m.copies) == 0 {
-		return err
+	err = m.welcome()
+	if row, found := m.firstWithKeys(); found && err == nil {
+		return sharesSignals(row.ID).WithFix("add the new rows with --update first")
 	}
-	return sharesSignals(m.copies[0].ID).WithFix("add the new rows with --update first")
+	return err
 }
 
 // findNewcomers returns the first row of each id that the update adds, other than by a signal.
@@ -165,17 +178,26 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	if r.IsDatedSignal() {
 		err = m.address(r, ids, prefixes)
 	}
-	if slices.Contains(prefixes, r.ID) || len(prefixes) > 0 && !m.retracts(r) && !m.areStrangers(ids) {
-		prefixes = nil
+	if slices.Contains(prefixes, r.ID) {
+		r.Sender, prefixes = sender.source, nil
 	}
 	if len(prefixes) == 0 && (len(ids) == 0 || len(ids) == 1 && ids[0] == r.ID) {
 		return err
 	}
 	var given facts.Row
 	r.Fill(&given)
+	given.Sender = ""
 	signals, isOne := m.from.world.Signals(facts.Record{Registered: &given}), areOne(ids)
 	for _, id := range prefixes {
-		m.copy(r, id, m.from.world.Against(m.recordIn(&m.networks, id), signals))
+		prefix, sent := m.record(id), signals.SentBy(sender.source)
+		switch {
+		case m.retracts(r):
+			m.copy(r, id, slices.Concat(sent, m.from.world.Against(prefix, sent), sent.WithoutKeys()))
+		case m.areStrangers(ids):
+			m.copy(r, id, append(m.from.world.Against(prefix, sent), sent.WithoutKeys()...))
+		case len(prefix.Facts.From(sender.source)) > 0:
+			m.copy(r, id, sent.WithoutKeys())
+		}
 	}
 	for _, id := range ids {
 		isOwn := isOne || sender.label != "" && NameOf(id) == sender
@@ -184,7 +206,7 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 		case isOwn:
 			m.copy(r, id, signals)
 		default:
-			m.copy(r, id, m.from.world.Against(m.recordIn(&m.records, id), signals))
+			m.copy(r, id, m.from.world.Against(m.record(id), signals))
 			if id == r.ID {
 				given.Row[value.Anchors], given.Row[value.Learned] = "", ""
 				given.Row[value.SeenBefore] = ""
@@ -197,37 +219,39 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 
 // areStrangers reports whether nothing but signals has spoken of some rows.
 func (m *signalMatcher) areStrangers(ids []string) bool {
-	return !slices.ContainsFunc(ids, func(id string) bool { return !m.recordIn(&m.records, id).IsOnlySignals() })
+	return !slices.ContainsFunc(ids, func(id string) bool { return !m.record(id).IsOnlySignals() })
 }
 
 // missedBy returns the signals of the other rows of a source, for a prefix those of the strangers in it, and for a
-// newcomer those of its prefix, which does not say who sent them.
-func (m *signalMatcher) missedBy(id string) (missed facts.Set, _ error) {
+// newcomer those of its prefix that it has sent, or may have.
+func (m *signalMatcher) missedBy(id string) (facts.Set, error) {
 	ids, err := m.rowsOf(&m.known, id)
 	world := m.from.world
+	var own, shared, sent facts.Set
 	for _, other := range ids {
 		if other != id {
-			missed = append(missed, world.Signals(m.records.record(other))...)
-		}
-	}
-	own := len(missed)
-	if !areOne(ids) {
-		own = 0
-	}
-	for _, other := range m.within[PrefixIn(id)] {
-		if record := m.records.record(other); record.IsOnlySignals() {
-			missed = append(missed, world.Signals(record)...)
+			own = append(own, world.Signals(m.readerOf(other).record(other)).From("")...)
 		}
 	}
 	if _, isNew := m.newcomers[id]; isNew {
 		for _, prefix := range m.around(id) {
-			missed = append(missed, world.Signals(m.networks.record(prefix))...)
+			signals := world.Signals(m.networks.record(prefix))
+			own, shared = append(own, signals.From(PlainID(id)).SentBy("")...), append(shared, signals.From("")...)
 		}
 	}
-	if len(missed) > own {
-		missed = append(missed[:own], world.Against(m.recordIn(&m.records, id), missed[own:])...)
+	for _, other := range m.within[PrefixIn(id)] {
+		if record := m.records.record(other); record.IsOnlySignals() {
+			sent = append(sent, world.Signals(record).SentBy(PlainID(other))...)
+		}
 	}
-	return missed, cmp.Or(err, m.records.err, m.networks.err)
+	if !areOne(ids) {
+		own, shared = nil, append(shared, own...)
+	}
+	shared = append(shared, sent...)
+	if len(shared) > 0 {
+		own = slices.Concat(own, world.Against(m.record(id), shared), sent.WithoutKeys())
+	}
+	return own, cmp.Or(err, m.records.err, m.networks.err)
 }
 
 // share leaves a resolver only the bad news of its signals, once a newcomer shows that they may be another's.
@@ -247,8 +271,7 @@ func (m *signalMatcher) share(newcomer string) error {
 		heard := world.Against(record, signals)
 		had, kept := world.SignalRows(signals), world.SignalRows(heard)
 		for _, cells := range had {
-			row := inventory.Row{ID: id, Group: facts.SignalGroup} // A row of no file is a retraction.
-			row.SetCells(&cells)
+			row := signalRow(id, &cells, inventory.Origin{}) // A row of no file is a retraction.
 			if !slices.Contains(kept, cells) && m.records.canRetract(id, &row) {
 				m.copies = append(m.copies, row)
 			}
@@ -277,14 +300,21 @@ func (v *reviser) reweighSignals(known facts.Record, record *facts.Record, entry
 	return err
 }
 
-// recordIn also has one for a newcomer.
-func (m *signalMatcher) recordIn(reader *recordReader, id string) facts.Record {
+// record also has one for a newcomer.
+func (m *signalMatcher) record(id string) facts.Record {
 	if r, isNew := m.newcomers[id]; isNew {
 		record := facts.Record{Registered: new(facts.Row)}
 		r.Fill(record.Registered)
 		return record
 	}
-	return reader.record(id)
+	return m.readerOf(id).record(id)
+}
+
+func (m *signalMatcher) readerOf(id string) *recordReader {
+	if PrefixIn(id).IsValid() {
+		return &m.networks
+	}
+	return &m.records
 }
 
 // copy adds rows with some signals, as if they stood where another does, but after a newcomer's own.
@@ -294,12 +324,16 @@ func (m *signalMatcher) copy(like *inventory.Row, id string, signals facts.Set) 
 		origin = first.Origin
 	}
 	for _, cells := range m.from.world.SignalRows(signals) {
-		row := inventory.Row{ID: id, Group: facts.SignalGroup, Origin: origin}
-		row.SetCells(&cells)
-		if !m.retracts(like) || m.records.canRetract(id, &row) {
+		if row := signalRow(id, &cells, origin); !m.retracts(like) || m.readerOf(id).canRetract(id, &row) {
 			m.copies = append(m.copies, row)
 		}
 	}
+}
+
+func signalRow(id string, signal *facts.Row, origin inventory.Origin) inventory.Row {
+	row := inventory.Row{ID: id, Group: facts.SignalGroup, Sender: signal.Sender, Origin: origin}
+	row.SetCells(&signal.Row)
+	return row
 }
 
 // address gives a signal's row the id of the one resolver that takes all its fields, such as the users. It refuses one
@@ -318,7 +352,9 @@ func (m *signalMatcher) address(r *inventory.Row, own, prefixes []string) error 
 	case len(own) == 0:
 		r.ID = prefixes[0]
 	case m.retracts(r) && !m.records.canRetract(r.ID, r):
-		if i := slices.IndexFunc(prefixes, func(id string) bool { return m.records.canRetract(id, r) }); i >= 0 {
+		sent := *r
+		sent.Sender = PlainID(r.ID)
+		if i := slices.IndexFunc(prefixes, func(id string) bool { return m.networks.canRetract(id, &sent) }); i >= 0 {
 			r.ID = prefixes[i]
 		}
 	}
@@ -350,7 +386,7 @@ func (r *Roster) WithSharedSignals(ctx context.Context) (*Roster, error) {
 		if err != nil {
 			return nil, err
 		}
-		had := m.records.record(id).Facts
+		had := m.record(id).Facts
 		has := slices.Clone(had)
 		for _, f := range missed {
 			has = has.With(f)

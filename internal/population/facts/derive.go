@@ -142,7 +142,7 @@ func (w *World) Derive(r Record) Derived {
 
 func (s Set) lastSetting() (at int64) {
 	for i := range s {
-		if f := &s[i]; f.Turn == 0 && !f.Retracted && f.Field != fieldKeys && !f.isTimeless() {
+		if f := &s[i]; f.Turn == 0 && !f.Retracted && f.Field != fieldKeys && !f.isTimeless() && !f.onlyNamesSender() {
 			at = max(at, f.Dates.Last())
 		}
 	}

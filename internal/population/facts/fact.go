@@ -6,7 +6,7 @@
 //
 //	read.go      a row's facts
 //	set.go       adding them, and in retract.go taking them back
-//	rows.go      which row gave a fact
+//	rows.go      which row gave a fact, and in senders.go which address of a prefix
 //	settings.go  which fact stands for each field, and in stated.go the ways that those leave open
 //	earlier.go   the values that stood before
 //	history.go   the looks at a resolver's keys, in order
@@ -90,6 +90,8 @@ type Fact struct {
 	Saved int64
 	// Row says which row of those dates gave it.
 	Row RowNumber
+	// Sender is the address whose signal gave it to a prefix.
+	Sender string
 
 	// written is the observed_at of a registered look, as it was written.
 	written string
@@ -105,6 +107,8 @@ func (f *Fact) IsSound() bool {
 // compare orders facts by all but their Dates.
 func compare(a, b *Fact) int {
 	switch {
+	case a.Sender != b.Sender:
+		return strings.Compare(a.Sender, b.Sender)
 	case a.Field != b.Field:
 		return cmp.Compare(a.Field, b.Field)
 	case a.Turn != b.Turn:

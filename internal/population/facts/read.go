@@ -22,6 +22,8 @@ type Row struct {
 	Partial bool
 	// Grouped is set if the row names its group.
 	Grouped bool
+	// Sender is set for a signal that goes to the prefix of its address.
+	Sender string
 }
 
 // A rowReader collects the facts of one row. Those without a date have no Dates yet.
@@ -73,6 +75,9 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 	}
 	if AssumedIn(r.row)&AssumedUsers != 0 {
 		r.facts = append(r.facts, Fact{Field: value.Users})
+	}
+	for i := len(facts); i < len(r.facts); i++ {
+		r.facts[i].Sender = row.Sender
 	}
 	return r.facts
 }

@@ -9,8 +9,36 @@ import (
 
 // Retract returns the record without the facts that a row gave. What other rows say stays, even if it is the same.
 // If no row was just that one, its cells are taken from each row that has them all. Otherwise it is refused, unless
-// it was retracted before.
+// it was retracted before. A sender's row also takes the same one without a sender, as format 5 kept it.
 func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
+	next, err := w.retractFromSender(r, row)
+	if row.Sender != "" {
+		unnamed := *row
+		unnamed.Sender = ""
+		if both, refusal := w.retractFromSender(next, &unnamed); refusal == nil {
+			next, err = both, nil
+		}
+	}
+	if err == nil {
+		w.restamp(next)
+	}
+	return next, err
+}
+
+func (w *World) retractFromSender(r Record, row *Row) (Record, *fault.Error) {
+	before, own, after := r.Facts.around(row.Sender)
+	part := Record{Facts: own}
+	if row.Sender == "" {
+		part.Registered = r.Registered
+	}
+	part, err := w.retractRow(part, row)
+	if err == nil {
+		r.Facts = slices.Concat(before, part.Facts, after)
+	}
+	return r, err
+}
+
+func (w *World) retractRow(r Record, row *Row) (Record, *fault.Error) {
 	next, s := r.with(nil), w.statement(row, w.read(nil, row))
 	n, isEntered := s.numberIn(r.Facts, false)
 	gone, isGone := s.numberIn(r.Facts, true)
@@ -33,7 +61,7 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 		if err != nil && row.Row[value.Source] == "" && showsNoUpdates(&row.Row) {
 			asStored := *row
 			asStored.Row[value.Source] = filesSource // Format 3 took such a row for a copy of files.
-			if other, refusal := w.Retract(r, &asStored); refusal == nil {
+			if other, refusal := w.retractRow(r, &asStored); refusal == nil {
 				return other, nil
 			}
 		}
@@ -41,7 +69,6 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 			return r, err
 		}
 	}
-	w.restamp(next)
 	return next, nil
 }
 

@@ -28,7 +28,7 @@ type room struct {
 var derivations = sync.Pool{New: func() any { return &derivation{room: new(room)} }}
 
 func (d *derivation) begin(w *World, r Record) {
-	d.factRoom, d.histories = w.withRepeats(w.standing(d.factRoom[:0], r), r), 0
+	d.factRoom, d.histories = w.withLacksKept(w.withRepeats(w.standing(d.factRoom[:0], r), r), r), 0
 	*d = derivation{World: w, room: d.room, registered: r.Registered, facts: d.factRoom}
 	d.dropHopefulGuesses()
 }

@@ -133,7 +133,7 @@ func (w *World) markedDates(f *Fact, was, is Record) (marked Dates) {
 			mark.Dates = mark.Dates.without(was.Facts[i].Dates)
 		}
 		given := *f
-		given.Row = mark.Row
+		given.Row, given.Sender = mark.Row, mark.Sender
 		if i, found := is.Facts.find(&given); found {
 			marked = marked.with(mark.Dates.sharedWith(is.Facts[i].Dates))
 		}

@@ -3,6 +3,7 @@ package facts
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/population/value"
@@ -12,12 +13,7 @@ import (
 type Set []Fact
 
 func (s Set) find(f *Fact) (i int, found bool) {
-	for i = range s {
-		if order := compare(&s[i], f); order >= 0 {
-			return i, order == 0
-		}
-	}
-	return len(s), false
+	return sort.Find(len(s), func(i int) int { return compare(f, &s[i]) })
 }
 
 // With returns the set with one more fact. Like append, it may reuse the set's memory.
@@ -93,7 +89,7 @@ func (w *World) standing(all []Fact, r Record) []Fact {
 	if r.Registered != nil {
 		all = w.registered(all, r)
 	}
-	for _, f := range r.Facts {
+	for _, f := range r.Facts.pooled() {
 		f.Row = 0
 		if f.isTimeless() {
 			f.Dates, f.With = "", ""
@@ -125,7 +121,7 @@ func (w *World) registered(all []Fact, r Record) []Fact {
 
 // leaves takes the retracted dates from a fact of the registered row, and reports whether anything is left of it.
 func (s Set) leaves(own *Fact) bool {
-	for i := range s {
+	for i := range s.From("") {
 		if f := &s[i]; f.Retracted && (f.Row == ofRegistered || f.Row == 0 && f.isLook() && own.Dates != "") &&
 			f.names(own) {
 			own.Dates = own.Dates.without(f.Dates)
@@ -153,10 +149,10 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 		return r, nil, err
 	}
 	s := w.statement(row, facts)
-	n, repeats := s.numberIn(r.Facts, false)
+	n, repeats := s.numberIn(r.Facts.From(row.Sender), false)
 	var undated []Fact
 	added = a.added[:0]
-	if !repeats && w.isRegistered(r, &s) {
+	if !repeats && row.Sender == "" && w.isRegistered(r, &s) {
 		repeats = true
 		if s.date == "" && !slices.Contains(r.Facts, echo) {
 			added = append(added, echo)

@@ -7,13 +7,13 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Signals returns the keys that were signalled of a resolver, with their dates.
+// Signals returns the keys that were signalled of a resolver, with their dates, in order of their senders.
 func (w *World) Signals(record Record) Set {
-	all := slices.Clone(record.Facts)
+	var all Set
 	if record.Registered != nil && record.Registered.isSignal() {
 		all = w.read(all, record.Registered)
 	}
-	return slices.DeleteFunc(all, func(f Fact) bool { return !f.isSignal() || f.Retracted })
+	return slices.DeleteFunc(append(all, record.Facts...), func(f Fact) bool { return !f.isSignal() || f.Retracted })
 }
 
 // IsOnlySignals reports whether nothing else has spoken of a resolver.
@@ -98,14 +98,14 @@ func (w *World) against(held, own keyset.Keys, at int64, learns bool) (_ keyset.
 }
 
 // SignalRows returns a row for each day of each of some signals.
-func (w *World) SignalRows(signals Set) (rows []value.Row) {
+func (w *World) SignalRows(signals Set) (rows []Row) {
 	for _, f := range signals {
 		for _, days := range f.Dates.appendRuns(nil) {
 			for at := days.first; at <= days.last; at += day {
-				rows = append(rows, value.Row{
+				rows = append(rows, Row{Sender: f.Sender, Row: value.Row{
 					value.Source: signalSource, value.Updates: opaque,
 					value.Anchors: f.Value, value.ObservedAt: value.Number(value.OpDate, at),
-				})
+				}})
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -100,11 +101,16 @@ func (h *history) staysBehind() bool {
 		if !last.isBareDate() {
 			due = max(due, last.at)
 		}
-		if h.verifies(last.trusted, due) {
-			due -= rfc5011.HoldDown + longestSilence
-		}
-		return h.newerThan(last.trusted, due)&^last.pending&^held != 0
+		return h.overdue(last.trusted, due)&^last.pending&^held != 0
 	})
+}
+
+// overdue returns the keys that should have been learned beside some others by a date, or that no longer can be.
+func (w *World) overdue(held keyset.Keys, at int64) keyset.Keys {
+	if w.verifies(held, at) {
+		at -= rfc5011.HoldDown + longestSilence
+	}
+	return w.newerThan(held, at)
 }
 
 // ever reports whether a way may, now or earlier, have had a value that passes a test.

@@ -13,7 +13,7 @@ import (
 // because the signals are a client's.
 func (w *World) Prolongs(was, is Record) (seen int64, does bool) {
 	place := prolonged(was.Facts, is.Facts)
-	if place < 0 || !w.endsBefore(was, place, was.Facts[place].Dates.Last()) {
+	if place < 0 || is.Facts.hasSenders() || !w.endsBefore(was, place, was.Facts[place].Dates.Last()) {
 		return noDate, false
 	}
 	return w.dateAfter(is, &is.Facts[place])
@@ -22,7 +22,7 @@ func (w *World) Prolongs(was, is Record) (seen int64, does bool) {
 // Follows is Prolongs for a record that gains its first signal, or its first with those keys, on a later day than all
 // else in it. Any field of the observations may differ then, but they only gain a newer one.
 func (w *World) Follows(was, is Record) (seen int64, does bool) {
-	if !w.hasOnlyPlainFacts(was) {
+	if !w.hasOnlyPlainFacts(was) || is.Facts.hasSenders() {
 		return noDate, false
 	}
 	// The later facts must be the earlier ones in their order, one signal, and at most a count of users.

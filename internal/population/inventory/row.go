@@ -20,6 +20,8 @@ type Row struct {
 	ID, Group string
 	// Cells is what Encoder.Cell wrote for its fields.
 	Cells string
+	// Sender is set for a signal that goes to the prefix of its address.
+	Sender string
 	Origin
 	// Number is its position in its chunk of the inventory.
 	Number int32
@@ -78,6 +80,7 @@ type Origin struct{ File, Line int32 }
 func (r *Row) Fill(given *facts.Row) {
 	given.Row = value.RowOf(r.Cells)
 	given.Group, given.Unanswered = r.Group, r.Unanswered
+	given.Sender = r.Sender
 	given.Grouped = r.Given&facts.GroupBit != 0
 }
 

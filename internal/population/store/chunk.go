@@ -51,7 +51,8 @@ var (
 // IsChunk reports whether some stored bytes begin as a chunk does.
 func IsChunk(stored []byte) bool {
 	const zstdMagic = "\x28\xb5\x2f\xfd"
-	return len(stored) > 0 && stored[0] >= 1 && stored[0] <= Format && bytes.HasPrefix(stored[1:], []byte(zstdMagic))
+	return len(stored) > 0 && stored[0] >= 1 && stored[0] <= NewestFormat &&
+		bytes.HasPrefix(stored[1:], []byte(zstdMagic))
 }
 
 // A Row is one resolver of an inventory.

@@ -95,6 +95,9 @@ func indexSheet(in value.Cursor, sheet Sheet) (*openSheet, error) {
 func (s *openSheet) readDictionaries(in *value.Cursor) {
 	for left := in.Small(len(in.Rest)); left > 0 && !in.Damaged; left-- {
 		f, flags := facts.Fact{Field: in.Byte(), Source: facts.Source(in.Byte())}, in.Byte()
+		if flags&hasSender != 0 {
+			f.Sender = in.Text()
+		}
 		if flags&hasRow != 0 {
 			f.Row = facts.RowNumber(in.Int())
 		}

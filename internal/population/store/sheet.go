@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/population/facts"
@@ -49,7 +50,7 @@ func (d *dictionary[T]) appendNumber(out []byte, item T) []byte {
 }
 
 // The flags of a stored fact. Format 3 has only the first.
-const isRetracted, hasRow = 1, 2
+const isRetracted, hasRow, hasSender = 1, 2, 4
 
 func flag(set bool) byte {
 	if set {
@@ -100,6 +101,9 @@ func (s *sheetPacker) pack() []byte {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.raw, p.stored = p.raw[:0], append(p.stored[:0], Format)
+	if slices.ContainsFunc(s.undated.items, func(f facts.Fact) bool { return f.Sender != "" }) {
+		p.stored[0] = NewestFormat
+	}
 	addSections := func(sections ...[]byte) {
 		for _, section := range sections {
 			p.raw = append(p.raw, section...)
@@ -109,7 +113,11 @@ func (s *sheetPacker) pack() []byte {
 	addSections(s.lengths, s.middles)
 	p.raw = binary.AppendVarint(p.raw, int64(len(s.undated.items)))
 	for _, f := range s.undated.items {
-		p.raw = append(p.raw, f.Field, byte(f.Source), flag(f.Retracted)*isRetracted|flag(f.Row != 0)*hasRow)
+		p.raw = append(p.raw, f.Field, byte(f.Source),
+			flag(f.Retracted)*isRetracted|flag(f.Row != 0)*hasRow|flag(f.Sender != "")*hasSender)
+		if f.Sender != "" {
+			p.raw = value.AppendText(p.raw, f.Sender)
+		}
 		if f.Row != 0 {
 			p.raw = binary.AppendVarint(p.raw, int64(f.Row))
 		}

@@ -15,6 +15,9 @@ import (
 // not tell which row gave a fact, and format 4 had no "stated" and no facts of doubt.
 const Format = 5
 
+// NewestFormat is that of a sheet in which some fact has a sender. No other blob has changed since Format.
+const NewestFormat = 6
+
 // MaxRows is the most rows in a chunk.
 const MaxRows = 2000
 
@@ -83,7 +86,7 @@ func blob(from Source, hash Hash) ([]byte, error) {
 		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", hash[:8])
 	case len(stored) == 0:
 		return nil, value.Damaged()
-	case stored[0] > Format:
+	case stored[0] > NewestFormat:
 		return nil, NewerFormat(int(stored[0]))
 	}
 	return stored, nil
@@ -107,6 +110,6 @@ func fetch(from Source, hash Hash, frames int) (in value.Cursor, format byte, er
 
 // NewerFormat is the error for data of a later release.
 func NewerFormat(format int) *fault.Error {
-	return fault.BadInputf("the population is stored in format %d, and this program reads format %d", format, Format).
-		WithFix("use a newer release")
+	return fault.BadInputf("the population is stored in format %d, and this program reads format %d", format,
+		NewestFormat).WithFix("use a newer release")
 }

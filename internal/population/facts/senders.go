@@ -1,0 +1,137 @@
+package facts
+
+import (
+	"slices"
+	"sort"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A prefix is one row for all its addresses. Their facts are kept apart by Sender, and pooled when the row is derived.
+
+// hasSenders reports whether any fact came from one address of a prefix.
+func (s Set) hasSenders() bool { return len(s) > 0 && s[len(s)-1].Sender != "" }
+
+// around splits a set into the facts of one sender, and those on either side.
+func (s Set) around(sender string) (before, own, after Set) {
+	if sender == "" && !s.hasSenders() {
+		return nil, s, nil
+	}
+	first := sort.Search(len(s), func(i int) bool { return s[i].Sender >= sender })
+	end := sort.Search(len(s), func(i int) bool { return s[i].Sender > sender })
+	return s[:first], s[first:end], s[end:]
+}
+
+// From returns the facts of one sender.
+func (s Set) From(sender string) Set {
+	_, own, _ := s.around(sender)
+	return own
+}
+
+// SentBy returns a list of the same signals from one sender.
+func (s Set) SentBy(sender string) Set {
+	s = slices.Clone(s)
+	for i := range s {
+		s[i].Sender = sender
+	}
+	return s
+}
+
+// WithoutKeys returns what says only that some signals were sent. That ends a lack of their sender's, and shows no key.
+// Of a run of days, the first and the last are enough.
+func (s Set) WithoutKeys() (sent Set) {
+	for _, f := range s {
+		for _, days := range f.Dates.appendRuns(nil) {
+			dates := on(days.first).with(on(days.last))
+			sent = sent.With(Fact{Field: fieldGroup, Source: Signal, Dates: dates, Sender: f.Sender})
+		}
+	}
+	return sent
+}
+
+// pooled returns the facts as if one sender had given them all.
+func (s Set) pooled() (all Set) {
+	if !s.hasSenders() {
+		return s
+	}
+	for _, f := range s {
+		f.Sender = ""
+		all = all.With(f)
+	}
+	return all
+}
+
+// A lack is some keys that a sender should have had, and the time after that signal for which that holds.
+type lack struct {
+	held, missing keyset.Keys
+	from, until   int64
+}
+
+// lacksIn lists those of a record, given its standing facts. Each lasts until a later day on which its sender signals
+// other keys, or on which the row's keys are seen otherwise.
+func (w *World) lacksIn(r Record, standing []Fact) (lacks []lack) {
+	for i := range r.Facts {
+		f := &r.Facts[i]
+		if !f.isSignal() || f.Retracted {
+			continue
+		}
+		held, _ := w.anchors(f.Value)
+		var l lack
+		for _, days := range slices.Backward(f.Dates.appendRuns(make([]run, 0, 16))) {
+			missing := w.overdue(held, days.last)
+			if missing == 0 || missing == l.missing && days.last < l.until {
+				continue
+			}
+			l = lack{held, missing, midnight(days.last) + day, keyset.Never}
+			l.endAt(r.Facts.From(f.Sender), func(o *Fact) bool {
+				return o.isSignal() && o.Value != f.Value || o.onlyNamesSender()
+			})
+			l.endAt(standing, func(o *Fact) bool { return o.isPlainLook() && !o.isSignal() && o.Value+o.With != "" })
+			lacks = append(lacks, l)
+		}
+	}
+	return lacks
+}
+
+func (l *lack) endAt(facts []Fact, ends func(*Fact) bool) {
+	for i := range facts {
+		if f := &facts[i]; !f.Retracted && f.Dates.Last() >= l.from && ends(f) {
+			l.until = min(l.until, midnight(f.Dates.without(f.Dates.upTo(l.from-1)).first()))
+		}
+	}
+}
+
+// onlyNamesSender reports whether a fact says no more than that an address of a prefix signalled.
+func (f *Fact) onlyNamesSender() bool {
+	return f.Sender != "" && f.Field == fieldGroup && f.Value == ""
+}
+
+// withLacksKept takes from a record's standing facts the signals that would hide another sender's lack. One that has
+// bad news of its own stays, without the missing keys.
+func (w *World) withLacksKept(standing []Fact, r Record) []Fact {
+	if !r.Facts.hasSenders() {
+		return standing
+	}
+	for _, l := range w.lacksIn(r, standing) {
+		for i := range standing {
+			f := &standing[i]
+			if !f.isSignal() {
+				continue
+			}
+			held, _ := w.anchors(f.Value)
+			if held&l.missing == 0 {
+				continue
+			}
+			hiding := f.Dates.upTo(l.until - 1).without(f.Dates.upTo(l.from - 1))
+			if hiding == "" {
+				continue
+			}
+			f.Dates = f.Dates.without(hiding)
+			if last := hiding.Last(); w.overdue(held, last)|held&^l.held&w.plan.Stolen != 0 || !w.verifies(held, last) {
+				rest := w.asAnchors(w.orOther(held &^ l.missing))
+				standing = append(standing, Fact{Field: fieldKeys, Source: Signal, Value: rest, Dates: hiding})
+			}
+		}
+	}
+	return slices.DeleteFunc(standing, func(f Fact) bool { return f.isSignal() && f.Dates == "" })
+}

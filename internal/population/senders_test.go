@@ -1,0 +1,95 @@
+package population_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+)
+
+const network = "192.0.2.0/24"
+
+func signalFrom(host int, keys string, day int) string {
+	return fmt.Sprintf("id,source,anchors,observed_at\n192.0.2.%d,signal,%s,%dd", host, keys, day)
+}
+
+// Three addresses signal on days when K2 is overdue, the row is sometimes observed, and some signals are retracted.
+func TestOnlyItsSenderOrALookEndsALackInAPrefix(t *testing.T) {
+	outcomes := map[bool]int{}
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 64))
+		var files, wrong, retractions []string
+		lacking := map[int]bool{}
+		for day := 60; day < 66; day++ {
+			if day > 60 && random.IntN(8) == 0 {
+				files = append(files, fmt.Sprintf("id,learned,observed_at\n%s,K1 K2,%dd", network, day))
+				clear(lacking)
+				continue
+			}
+			for host := range 3 {
+				keys := []string{"K1", "K1 K2", "K1 K2"}[random.IntN(3)]
+				switch signal := signalFrom(host+1, keys, day); {
+				case random.IntN(2) == 0 || day == 60:
+					files, lacking[host] = append(files, signal), keys == "K1"
+				case random.IntN(3) == 0:
+					wrong, retractions = append(wrong, signal), append(retractions, "-"+signal)
+				}
+			}
+		}
+		const first = "id,software\n" + network + ",unbound|"
+		inOrder := after(t, first+strings.Join(files, "|"))
+		files = append(files, wrong...)
+		random.Shuffle(len(files), reflect.Swapper(files))
+		all := first + strings.Join(slices.Concat(files, retractions), "|")
+		shuffled, want := after(t, all), !lacking[0] && !lacking[1] && !lacking[2]
+		if trustsK2(shuffled, network) != want {
+			t.Errorf("case %d: every lack has ended: %t, unlike the row after %q", seed, want, all)
+		}
+		checkMembers(t, all, membersOf(t, shuffled), membersOf(t, inOrder))
+		written := must.Have(shuffled.Files(t.Context()))[0]
+		checkMembers(t, all, membersOf(t, after(t, string(written.Data))), membersOf(t, inOrder))
+		outcomes[want]++
+	}
+	same(t, 2, len(outcomes))
+}
+
+func TestALackInAPrefixOutlastsItsNeighboursSignals(t *testing.T) {
+	lack, mended := signalFrom(7, "K1", 60), signalFrom(7, "K1 K2", 62)
+	neighbour := signalFrom(8, "K1 K2", 64)
+	const ownRow = "id,software\n192.0.2.7,bind"
+	counted := strings.NewReplacer("id,", "id,users,", ".7,", ".7,1,").Replace
+	unnamed := strings.NewReplacer("192.0.2.7", network).Replace
+	for _, c := range []struct {
+		name  string
+		files []string
+		want  bool
+	}{
+		{"an address leaves in its hold-down", []string{signalFrom(7, "K1", 30)}, true},
+		{"it leaves when the key is overdue", []string{lack}, false},
+		{"it is mended in a row of its own", []string{lack, ownRow, mended}, true},
+		{"its row alone", []string{lack, ownRow}, false},
+		{"it has users", []string{counted(lack)}, false},
+		{"it has users, and is mended", []string{counted(mended), counted(lack)}, true},
+		{"that is retracted", []string{counted(mended), counted(lack), "-" + counted(mended)}, false},
+		{"a neighbour's equal signal is retracted", []string{lack, signalFrom(9, "K1", 60), "-" + lack}, false},
+		{"the sender is not known", []string{unnamed(lack), mended}, false},
+		{"such a signal is retracted by address", []string{unnamed(lack), lack, "-" + lack}, true},
+	} {
+		r := after(t, "id,software\n"+network+",unbound|"+strings.Join(append(c.files, neighbour), "|"))
+		same(t, []any{c.name, c.want}, []any{c.name, trustsK2(r, network)})
+	}
+}
+
+func TestALateAddressTakesJustItsOwnSignals(t *testing.T) {
+	own := signalFrom(8, "K1 K2", 50)
+	signals := "|" + signalFrom(8, "K1", 20) + "|" + own + "|" + signalFrom(7, "K1", 60)
+	const first, row = "id\n" + network, "|id,software\n192.0.2.8,bind"
+	same(t, drawAll(after(t, first+row+signals))["192.0.2.8"].Behaviours,
+		drawAll(after(t, first+signals+row))["192.0.2.8"].Behaviours)
+	retracted := after(t, first+"|"+own+row+"|-"+own)
+	same(t, []bool{false, false}, []bool{trustsK2(retracted, "192.0.2.8"), trustsK2(retracted, network)})
+}
