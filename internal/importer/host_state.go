@@ -48,11 +48,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")
 	}
 	written := latest(saved, lastChange(&s.State))
-	im.date(row, latest(written, im.Observed))
-	if !im.Observed.IsZero() && written.Sub(im.lastMomentOf(im.Observed)) > 24*time.Hour { // Less may be a time zone.
-		*doubts = append(*doubts, "its state is dated after its copy (correct --observed, or set its clock_offset)")
-		im.date(row, im.Observed)
-	}
+	im.dateState(row, written, doubts)
 
 	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
 	if isListed {
@@ -111,6 +107,17 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		orElse("seen_before: []", "it got a key only after that signed alone, unless its state was made anew then")
 	}
 	return reason, candidates
+}
+
+// dateState dates a row by its copy or its state's last write, but no later than the copy can have been made.
+func (im *inventoryImport) dateState(row *hostRow, written time.Time, doubts *[]string) {
+	im.date(row, latest(written, im.Observed))
+	if last := im.lastMomentOf(im.Observed); !last.IsZero() && written.After(last) {
+		im.date(row, last)
+		if written.Sub(last) > 24*time.Hour { // Less may be a time zone.
+			*doubts = append(*doubts, "its state is dated after its copy (correct --observed, or set its clock_offset)")
+		}
+	}
 }
 
 func (row *hostRow) isReadOnly() bool {

@@ -429,6 +429,9 @@ func TestAStateIsNoNewerThanItsCopyOrItsLastWrite(t *testing.T) {
 	if ahead["updates"] != "opaque" || ahead["candidates"] != "" || ahead["observed_at"] != input.FormatDate(onDay(20)) {
 		t.Errorf("five days ahead of its copy: %v", ahead)
 	}
+	if row := stateRow(t, unboundCopy(20.9, 20.9, 2, 0, 10), 20, ""); row["observed_at"] != ahead["observed_at"] {
+		t.Errorf("some hours ahead of its copy: %v", row)
+	}
 	if row := stateRow(t, unboundCopy(25, 25, 2, 0, 15), 20, "clock_offset=5d"); row["updates"] != "automatic" {
 		t.Errorf("with its clock: %v", row)
 	}

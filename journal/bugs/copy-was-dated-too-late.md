@@ -6,7 +6,7 @@
 
 **Cause.** A row took the latest of `--observed` and its state's own times.
 
-**Fix.** A state that is dated over a day after its copy keeps `--observed`, and is opaque, since either date may be wrong. Less may be a time zone. A state that may be stuck and has a new key gets a candidate that was seen at its last write, as a read-only one did already. The gate goes by the earliest candidate. A state without a new key gets none, so that it still `fails` after the switch.
+**Fix.** A row is dated no later than `--observed` can mean. A state that is over a day ahead of that is opaque, since either date may be wrong. Less may be a time zone, and at first such a state still redated its row, which a second tester found. A state that may be stuck and has a new key gets a candidate that was seen at its last write, as a read-only one did already. The gate goes by the earliest candidate. A state without a new key gets none, so that it still `fails` after the switch.
 
 **Test.** `TestAStateIsNoNewerThanItsCopyOrItsLastWrite`.
 
