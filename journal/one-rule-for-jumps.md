@@ -13,6 +13,9 @@
 | Drop a small jump once its place is captured | Removed. The gate can make a departure of it later. |
 | The first subfolder as the place | Removed. `eu/ams1` and `eu/ams2` were one. The whole path now counts, less its dates, and with the number of captures that ran at once. |
 | The watched folder's own name in the place | Rejected. Moving the captures would cost a reason. |
+| A file's name in the place, less its digits | Rejected. `storm.pcap` and `repaired.pcap` of one site differ just as `north.pcap` and `south.pcap` do. |
+| Only the loudest place | [Removed](bugs/part-of-the-sites-lifted-a-jump.md). A jump has the places of three quarters of its queries. |
+| The lowest usual rate that any look found | [Removed](bugs/busy-source-never-grew-calm.md). It was often a guess. |
 
 **Wrong guesses.** The first version added up a source's counts before it took the larger of UDP and TCP, so a fetch over both counted twice. The second counted queries from hours in which the place was not captured against the hours in which it was. Each kept a repaired source's jump, and the seeded test found both.
 
@@ -23,4 +26,4 @@
 - A calm capture that was saved before an older jump lifts that only when it is watched again.
 - The list has more for each source, so it is compressed. The gate reads only its addresses. With 50,000 jumps, the first look took 1.5 processor seconds for 1.3, and the next 2.5 for 1.4, in one run each.
 
-**What cannot be told.** Two sites with one address, in the same subfolder and never there at once, give the same input as one site. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.
+**What cannot be told.** Two sites with one address, in the same subfolder and never there at once, give the same input as one site. So do two whose folders are watched apart, and two that have only an hour's number below a region and a date. `TestSitesWithOneAddressAndFolderLiftNoJumpOfEachOther` is expected to fail. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.

@@ -33,7 +33,6 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The gate**
 
-- [Two sites](bugs/looks-elsewhere-lifted-departures.md) with one address count as one if their captures lie in the same subfolder of the watched one, and were not seen there at once.
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.

@@ -85,6 +85,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [budget-sealed-a-false-no-go](budget-sealed-a-false-no-go.md) | A play's budget sealed a false no-go |
 | [built-in-anchor-passed-for-a-private-key](built-in-anchor-passed-for-a-private-key.md) | A program's own anchor passed for a private key |
 | [burst-at-a-full-site-scatters](burst-at-a-full-site-scatters.md) | With exact timers at a full site, the seconds of failure were 11 to 40 times too low |
+| [busy-source-never-grew-calm](busy-source-never-grew-calm.md) | A busy source never grew calm |
 | [bystander-gave-a-device-tcp](bystander-gave-a-device-tcp.md) | A bystander's query gave a device TCP |
 | [cache-handed-on-better-than-it-held](cache-handed-on-better-than-it-held.md) | A shared cache handed on more than the real one can |
 | [cache-limits-were-forgotten-across-imports](cache-limits-were-forgotten-across-imports.md) | A cache's limits were forgotten unless its clients were in the same import |
@@ -479,6 +480,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [pages-disagree-with-the-decision](pages-disagree-with-the-decision.md) | Pages used another seed, ranking or past than the decision |
 | [pages-read-better-than-the-record](pages-read-better-than-the-record.md) | Pages read better than the record |
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
+| [part-of-the-sites-lifted-a-jump](part-of-the-sites-lifted-a-jump.md) | Captures of only some sites lifted a jump |
 | [pause-erased-the-state](pause-erased-the-state.md) | A pause of validation erased the stored state |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
@@ -684,6 +686,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
 | [silent-replica-passed-for-full](silent-replica-passed-for-full.md) | A silent replica passed for a full one |
 | [site-and-journal-disagreed](site-and-journal-disagreed.md) | The folder and the journal disagreed about keys, and the journal stayed down |
+| [site-number-passed-for-a-date](site-number-passed-for-a-date.md) | A site's number passed for part of a date |
 | [sites-that-showed-the-step-were-not-compared](sites-that-showed-the-step-were-not-compared.md) | Sites that showed the next step were not held to each other |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slipped-promise-held-from-first-date](slipped-promise-held-from-first-date.md) | A promise that had slipped still held from its first date |

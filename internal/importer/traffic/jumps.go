@@ -385,7 +385,8 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 	})
 	for source, sums := range earlier {
 		sent := lately[source]
-		usual, lacks := s.usual(sums), s.lacksSigner(sent.last.signal)
+		seen, lacks := s.usual(sums), s.lacksSigner(sent.last.signal)
+		usual := seen
 		if lacks { // Then it may have been failing in all the captures.
 			usual = min(usual, s.usual(nil))
 		}
@@ -394,6 +395,9 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 				continue
 			}
 			if sum.tries() >= jumpFactor || lacks && sum.tries() > oneFetch {
+				// A busy source never gets down to a guess. Any rate will do against which this is a jump.
+				highest := float64(sum.tries()) / float64(jumpFactor*max(s.captured[w], 1))
+				usual = max(usual, min(seen, highest))
 				jumps = append(jumps, Jump{
 					Address: source.Addr(), Queries: sum.tries(), Seconds: s.captured[w],
 					UsualPerDay: usual * float64(input.Day), LacksSigner: lacks, At: int64(sent.last.last),

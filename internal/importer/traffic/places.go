@@ -22,14 +22,34 @@ type Places map[string]int
 // topFolder is the place of the files that lie in no subfolder, at any server.
 const topFolder = "./"
 
-// dates matches those in a path, which begin with a year.
-var dates = regexp.MustCompile(
-	`(?i)20[2-9]\d([-_./:+ TW]*(\d+Z?|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\b))+`)
+// A date in a path begins with its year, and is spread over whole folders or lies in one name. Any other number may
+// name a site.
+const (
+	pathYear      = `20[2-9]\d`
+	pathMonth     = `(?:1[0-2]|0?[1-9]|W\d\d|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
+	pathTime      = `[-_. T]?[0-2]\d(?:[-_:]?[0-5]\d){0,2}(?:Z|[-+]\d\d:?\d\d)?`
+	dateInFolders = `(?:[-/]` + pathMonth + `[-/]\d\d?|/` + pathMonth + `)`
+	dateInName    = `(?:[01]\d(?:[0-3]\d)?|W\d\d|[-_. ]` + pathMonth + `(?:[-_. ]\d\d?)?)(?:` + pathTime + `)?`
+	// dateMark stands where a date was. No path holds it.
+	dateMark = "\x00"
+)
 
-// folderOf returns a file's subfolder without its dates. Any other difference makes another place.
+var (
+	dates = regexp.MustCompile(
+		`(?i)(?:` + pathYear + `/)?` + pathYear + `(?:` + dateInFolders + `(/)|` + dateInName + `(\D))`)
+	hours = regexp.MustCompile(dateMark + `/` + pathTime + `/`)
+)
+
+// folderOf returns a file's subfolder without its dates. Any other difference makes another place. A folder below a
+// date's may be an hour's, unless nothing else could name the site.
 func folderOf(top, file string) string {
 	below, _ := filepath.Rel(top, filepath.Dir(file)) // It was found there.
-	return path.Clean("./"+dates.ReplaceAllString(filepath.ToSlash(below), "")) + "/"
+	marked := dates.ReplaceAllString(filepath.ToSlash(below)+"/", dateMark+"$1$2")
+	clean := func(folder string) string { return path.Clean("./"+strings.ReplaceAll(folder, dateMark, "")) + "/" }
+	if folder := clean(hours.ReplaceAllString(marked, "/")); folder != topFolder {
+		return folder
+	}
+	return clean(marked)
 }
 
 // place names the file's, with the address that was asked most.
@@ -116,13 +136,19 @@ func (p Places) with(other Places) Places {
 
 func (p Places) String() string { return strings.Join(slices.Sorted(maps.Keys(p)), " and ") }
 
-// locate gives each jump without a place that in which it was loudest in its last day. If no file has it then, only
-// captures that are not divided into sites can speak for it.
+// locate gives each jump without a place those in which it was loudest in its last day, until they have three quarters
+// of its queries. So it is not calm there while it goes on as it did. If no file has it then, only captures that are
+// not divided into sites can speak for it.
 func locate(jumps []Jump, files []*counted) {
+	type share struct {
+		place   string
+		atOnce  int
+		queries int64
+	}
 	type sent struct {
 		*Jump
-		in, loudest   *counted
-		queries, most uint32
+		shares []share
+		total  int64
 	}
 	all := map[netip.Addr]*sent{}
 	for i, jump := range jumps {
@@ -130,23 +156,38 @@ func locate(jumps []Jump, files []*counted) {
 			all[jump.Address] = &sent{Jump: &jumps[i]}
 		}
 	}
+	var last *counted
+	var here share
+	byPlace := map[string][]*counted{}
 	eachCount(files, all, func(s *sent, file *counted, c *count) {
 		if int64(c.last) <= s.At-input.Day || int64(c.number)*slotSeconds > s.At {
 			return
 		}
-		if s.in != file {
-			s.in, s.queries = file, 0
+		if file != last {
+			place := file.place()
+			if byPlace[place] == nil {
+				byPlace[place] = filesOf(place, files)
+			}
+			last, here = file, share{place: place, atOnce: file.atOnce(byPlace[place])}
 		}
-		s.queries += slices.Max(c.queries[:])
-		if s.queries > s.most {
-			s.loudest, s.most = file, s.queries
+		isHere := func(at share) bool { return at.place == here.place && at.atOnce == here.atOnce }
+		i := slices.IndexFunc(s.shares, isHere)
+		if i < 0 {
+			i, s.shares = len(s.shares), append(s.shares, here)
 		}
+		queries := int64(slices.Max(c.queries[:]))
+		s.shares[i].queries += queries
+		s.total += queries
 	})
-	places := map[*counted]Places{nil: {topFolder: 1}}
 	for _, s := range all {
-		if file := s.loudest; places[file] == nil {
-			places[file] = Places{file.place(): file.atOnce(filesOf(file.place(), files))}
+		slices.SortStableFunc(s.shares, func(a, b share) int { return cmp.Compare(b.queries, a.queries) })
+		s.Places = Places{}
+		for i, left := 0, s.total; 4*left > s.total; i++ {
+			at := s.shares[i]
+			s.Places[at.place], left = max(s.Places[at.place], at.atOnce), left-at.queries
 		}
-		s.Places = places[s.loudest]
+		if s.total == 0 {
+			s.Places[topFolder] = 1
+		}
 	}
 }

@@ -15,11 +15,12 @@ import (
 // One rule ends a saved jump: its own source is heard to be calm, against the usual rate that was saved with it, while
 // the places of the jump are captured. Until then every search carries it on, whatever else it finds or lacks.
 
-// With returns a jump with all that another of the same source holds against it.
-func (j Jump) With(other Jump) Jump {
-	j.At, j.Places = max(j.At, other.At), j.Places.with(other.Places)
-	j.LacksSigner = j.LacksSigner || other.LacksSigner
-	j.UsualPerDay = min(cmp.Or(j.UsualPerDay, other.UsualPerDay), cmp.Or(other.UsualPerDay, j.UsualPerDay))
+// With returns a jump with all that a saved one of the same source holds against it. The saved rate stays, since the
+// captures that showed it may be gone.
+func (j Jump) With(saved Jump) Jump {
+	j.At, j.Places = max(j.At, saved.At), j.Places.with(saved.Places)
+	j.LacksSigner = j.LacksSigner || saved.LacksSigner
+	j.UsualPerDay = cmp.Or(saved.UsualPerDay, j.UsualPerDay)
 	return j
 }
 

@@ -3,12 +3,16 @@ package watch_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/watch"
@@ -46,6 +50,7 @@ func TestFoldersThatDifferOnlyInDatesAreOnePlace(t *testing.T) {
 		{"north/2027-01-06T10", "south", "north/2027-Jan-08", false},
 		{"10.0.1.5", "", "10.0.2.5", true},
 		{"north", "", "north-2", true},
+		{"2027-01-06/10.1.0.1", "", "2027-01-08/10.2.0.1", true},
 		{"europe/north", "europe/south", "europe/south", true},
 		{"europe/ams1", "", "europe/ams2", true},
 		{"north-20270106", "", "south-20270108", true},
@@ -63,6 +68,79 @@ func TestFoldersThatDifferOnlyInDatesAreOnePlace(t *testing.T) {
 		if got := f.departs(t); got != c.stands {
 			t.Errorf("%+v: it stands: %t", c, got)
 		}
+	}
+}
+
+// The source asks twelve times an hour, and usually once. No one site sees five of those.
+func TestOneOfTheSitesOfASourceLiftsNoJump(t *testing.T) {
+	f, sites := watchingTraffic(t), []string{"east", "north", "south", "west"}
+	captureAll := func(name string, from, gap int64) {
+		for i, site := range sites {
+			f.captureIn(site+"/"+name, from+int64(i), day, bank, gap)
+		}
+	}
+	captureAll("storm", switchAt, 20*60)
+	if !f.departs(t) {
+		t.Fatal("there is no jump")
+	}
+	for _, site := range sites {
+		f.forget(site + "/storm")
+	}
+	f.captureIn("east/a", switchAt+2*day, day, bank, 20*60)
+	if !f.departs(t) {
+		t.Error("a quarter of its queries passes for calm")
+	}
+	captureAll("calm", switchAt+4*day, 4*hour)
+	if f.departs(t) {
+		t.Error("the jump stands after its repair")
+	}
+}
+
+// It usually asks six times an hour.
+func TestABusySourceIsCalmAtItsOwnRate(t *testing.T) {
+	testsize.Long(t)
+	for name, between := range map[string]func(*fixture){
+		"it signalled no signer": func(f *fixture) { f.signal("lack", "K1", switchAt+hour-1, 1) },
+		"it stormed on without its past": func(f *fixture) {
+			f.departs(t)
+			f.forget("before")
+		},
+	} {
+		f := watchingTraffic(t)
+		f.captureIn("before", switchAt-day, day, bank, 10*60)
+		f.captureIn("storm", switchAt, hour, bank, 20)
+		between(f)
+		if !f.departs(t) {
+			t.Fatalf("%s: there is no jump", name)
+		}
+		f.signal("repair", "K2", switchAt+2*day-1, 1)
+		f.captureIn("calm", switchAt+2*day, day, bank, 10*60)
+		if f.departs(t) {
+			t.Errorf("%s: the jump stands after its repair", name)
+		}
+	}
+}
+
+// Only the first site sees the storm, and its captures stop.
+func TestSitesWithOneAddressAndFolderLiftNoJumpOfEachOther(t *testing.T) {
+	lifted := errors.New("the other site lifts the jump")
+	for _, isWatchedApart := range []bool{false, true} {
+		t.Run(fmt.Sprint("watched apart: ", isWatchedApart), func(t *testing.T) {
+			f := watchingTraffic(t)
+			f.captureIn("north.pcap", switchAt, hour, bank, 60)
+			if !f.departs(t) {
+				t.Fatal("there is no jump")
+			}
+			if isWatchedApart {
+				f.Traffic = &traffic.Folder{Path: t.TempDir(), Ports: f.Traffic.Ports}
+			}
+			f.captureIn("south.pcap", switchAt+2*day, day, bank, 6*hour)
+			var err error
+			if !f.departs(t) {
+				err = lifted
+			}
+			known.Issue(t, err, lifted)
+		})
 	}
 }
 

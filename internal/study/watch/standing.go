@@ -70,7 +70,7 @@ func standingJumps(ctx context.Context, svc service.Service, run journal.Run) (s
 		}
 		for _, jump := range jumps {
 			if was, known := s.jumps[jump.Address]; known {
-				jump = savedJump{was.With(jump.Jump), max(was.Users, jump.Users), cmp.Or(was.Allowed, jump.Allowed)}
+				jump = savedJump{jump.With(was.Jump), max(was.Users, jump.Users), cmp.Or(was.Allowed, jump.Allowed)}
 			}
 			s.jumps[jump.Address] = jump
 		}
