@@ -56,12 +56,15 @@ Read these ten first:
 | [failing-share](failing-share.md) | How the failing share of every minute is counted and judged |
 | [untimed-fetches](untimed-fetches.md) | What becomes of a timer that the model lacks |
 | [bounded-gaps](bounded-gaps.md) | How a change between two dates is bounded |
+| [foresight](foresight.md) | How a phase is kept from its future |
+| [luck-without-a-list](luck-without-a-list.md) | Why a `go` needs replays |
 
 | Inputs and answers | Decides |
 |---|---|
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [evidence-as-facts](evidence-as-facts.md) | Why an update only adds dated facts, and how those are stored |
+| [forecasts-keep-their-veto](forecasts-keep-their-veto.md) | Why later evidence clears no earlier time |
 | [checking-the-evidence](checking-the-evidence.md) | What random histories and real resolvers show of the rules of evidence |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [previewing-amendments](previewing-amendments.md) | How an amendment is shown before it is saved |
@@ -113,6 +116,7 @@ Read these ten first:
 | [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |
 | [gate-by-outcomes](gate-by-outcomes.md) | Which amendments make the gate ask for a reason |
 | [routine-amendments](routine-amendments.md) | Why an amendment is routine, or needs a reason |
+| [one-margin](one-margin.md) | What the gate weighs everything against |
 | [only-evidence-lifts-a-lag](only-evidence-lifts-a-lag.md) | What lifts a saved lag or jump |
 | [looks-as-turns](looks-as-turns.md) | How a resolver with two years of observations stays cheap to load and replay |
 | [long-record](long-record.md) | What keeps a long record cheap to judge, read and hand over |

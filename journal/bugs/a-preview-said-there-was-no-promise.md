@@ -9,3 +9,5 @@
 **Fix.** Each item that differs has its own path, as in `mends.#2`. Lists with nothing in common are still given whole.
 
 **Test.** `TestDocumentsDifferByTheirValues`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@
 **Options.** An option could retract the slip. That needs a reason and a third file, and erases what the owner said.
 
 **Test.** `TestAnOwnerWhoHasSlippedCanBeAskedForTheSameDayAgain`.
+
+**Cost.** Not measured.

@@ -10,3 +10,5 @@
 **Options.** A record does not say whether its resolver has candidates, and drawing each one to find out would slow `owners`. So a sure risk is worded with the same caution.
 
 **Tests.** `TestALetterStatesAsAFactOnlyWhatIsKnown`, `TestARiskLeadsWhereNoFailureLasts` and `TestStoriesReadAsWritten`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@
 **Fix.** A helper's keys are unsure if a cache in doubt may have shown the revocation first. The bounding course of a resolver that may forget what its helper fetches has no looks.
 
 **Test.** Seed 10 is among that test's own. For the other, `TestAChangeMayCostAKeyThatWasSeenButOnlyFetched`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@
 **Fix.** Where it has one, that may have the forecast's causes too.
 
 **Test.** `TestAnExceptedCauseLiftsNoVeto`.
+
+**Cost.** Not measured.

@@ -13,3 +13,5 @@
 **After a recovery.** That raises every run's version, so the earlier study passed for a later one. Across a recovery a study now gives way only if both journals remember a request from after it. Otherwise the file stays, even if the study was in fact replaced. The same test covers that.
 
 **Limit.** A study has no version of its own. So a restored journal that has gone further, with an earlier study of that kind, still passes. A study can be computed again.
+
+**Cost.** Not measured.

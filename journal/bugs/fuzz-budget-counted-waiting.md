@@ -7,3 +7,7 @@
 **Cause.** The budget was in wall time, and the test had a thirtieth of a core.
 
 **Fix.** The same 10 s now count the processor time of the whole process, its collector included. That is no more than an idle machine's wall time only if the parser sleeps, which none does. A parser that blocks still ends at the timeout of `go test`.
+
+**Test.** The fuzz tests themselves. None was added.
+
+**Cost.** None to the product, since only test code changed.

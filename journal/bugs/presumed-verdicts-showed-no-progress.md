@@ -8,4 +8,6 @@
 
 **Fix.** It counts for the verdicts' part of the whole, during the play and after it. If it is thrown away, the progress waits for the play to catch up, and is at most a quarter ahead.
 
-**Test.** `TestPresumedVerdictsMoveTheProgressBeforeAndAfterThePlayEnds`. The fault test is unchanged. The fix costs nothing.
+**Test.** `TestPresumedVerdictsMoveTheProgressBeforeAndAfterThePlayEnds`. The fault test is unchanged.
+
+**Cost.** The fix costs nothing.

@@ -11,3 +11,5 @@
 **Wrong first try.** Marking every such run at its carry-over gave it another hash than a fresh run of its files, and missed those that an earlier release had carried over.
 
 **Test.** `TestARunWithOneVersionMayHaveHadARepeatToo`.
+
+**Cost.** Not measured.

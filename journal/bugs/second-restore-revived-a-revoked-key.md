@@ -12,4 +12,6 @@ Found by: a test of the operator's tools, on real processes.
 
 **Test.** `TestARestoredReplicaKnowsThatItsJournalHasBegun`.
 
+**Cost.** Not measured.
+
 **Still open.** Another cluster's backup is still taken by a cluster that was never restored, or whose members' folders were replaced too. The guide asks for a new `cluster init`.

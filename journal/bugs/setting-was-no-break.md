@@ -9,3 +9,5 @@
 **Fix.** Each time with loss, a wrong clock, no validation or no kept state may be a break. It may also be harmless, and would then hide a real one, so `isUnbroken` asks without them, with each and with all.
 
 **Test.** `TestASettingIsABreakLikeAnOutage`.
+
+**Cost.** Not measured.

@@ -13,4 +13,6 @@
 
 **Tests.** `TestTheOwnerOfAStuckResolverGoesByItsLook` and `TestTheStartChangesNoReadingOfALook`.
 
+**Cost.** Not measured.
+
 **Beside it.** Case 5500172 took 46 processor seconds, since each doubt of a forecast went through all the troubles of an account. They are now found by bisection.
