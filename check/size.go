@@ -104,17 +104,25 @@ func (c *checker) truncations(size func(at int64) int) []period[truncation] {
 func (c *checker) keySizes() {
 	judge := func(name string, key dnskey.Key, published keyset.Span) {
 		const leastBits = 1024
-		if key.Algorithm == dns.RSASHA512 && key.Bits < leastBits {
-			c.reportDuring(smallKey, published, "%s the key %s has %d bits, and an RSASHA512 key needs at least %d",
-				name, key.Bits, leastBits)
+		const rule = "%s has %d bits, and an RSASHA512 key needs at least %d"
+		switch {
+		case key.Algorithm != dns.RSASHA512 || key.Bits >= leastBits:
+		case published == keyset.Span{}:
+			c.report(smallKey, 0, "The spare key "+rule, name, key.Bits, leastBits)
+		default:
+			c.reportDuring(smallKey, published, "%s the key "+rule, name, key.Bits, leastBits)
 		}
 	}
 	for k, key := range c.timeline.Keys {
 		isPublished := func(at int64) bool { return c.timeline.Sets[c.timeline.SetAt(at)].Published&(1<<k) != 0 }
-		for _, p := range periods(c.timeline, isPublished) {
+		all := periods(c.timeline, isPublished)
+		for _, p := range all {
 			if p.value {
 				judge(key.Name, key.Key, p.Span)
 			}
+		}
+		if len(all) == 1 && !all[0].value {
+			judge(key.Name, key.Key, keyset.Span{})
 		}
 	}
 	for _, key := range c.timeline.ZoneKeys {
