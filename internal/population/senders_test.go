@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/plan"
 )
 
 const network = "192.0.2.0/24"
@@ -92,4 +93,20 @@ func TestALateAddressTakesJustItsOwnSignals(t *testing.T) {
 		drawAll(after(t, first+signals+row))["192.0.2.8"].Behaviours)
 	retracted := after(t, first+"|"+own+row+"|-"+own)
 	same(t, []bool{false, false}, []bool{trustsK2(retracted, "192.0.2.8"), trustsK2(retracted, network)})
+}
+
+// K1 is revoked on day 60, and a healthy resolver may go 15 days without a probe.
+func TestANeighbourHidesNoStolenKeyThatShouldBeGone(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
+		"publish: [K2]}, {id: switch, at: 50d, sign: [K2], compromise: [K1]}, {id: revoke, at: 60d, revoke: [K1]}", 1))))
+	for _, c := range []struct {
+		day, next int
+		want      bool
+	}{{55, 8, false}, {62, 8, false}, {80, 8, true}, {80, 7, false}} {
+		r := bind(p, must.Have(combine("i.csv", "id\n"+network)))
+		r, _ = revise(t, p, r, signalFrom(c.next, "K2", 85))
+		r, _ = revise(t, p, r, signalFrom(7, "K1 K2", c.day))
+		accepted, _ := drawAll(r)[network].Behaviours[0].Stored()
+		same(t, []any{c.day, c.next, c.want}, []any{c.day, c.next, accepted&1 != 0})
+	}
 }

@@ -61,10 +61,21 @@ func (s Set) pooled() (all Set) {
 	return all
 }
 
-// A lack is some keys that a sender should have had, and the time after that signal for which that holds.
+// A lack is what was wrong with a sender's keys, and the time after that signal for which it holds.
 type lack struct {
-	held, missing keyset.Keys
-	from, until   int64
+	// missing has the keys that it should have learned, and kept the stolen ones that it should have dropped.
+	held, missing, kept keyset.Keys
+	from, until         int64
+}
+
+// keptTooLong returns those of some keys that are stolen, unless their revocation may still have to arrive on a date.
+func (w *World) keptTooLong(held keyset.Keys, at int64) (kept keyset.Keys) {
+	for i, revoked := range w.plan.Revoked {
+		if revoked <= at-w.start-longestSilence {
+			kept |= held & (1 << i)
+		}
+	}
+	return kept
 }
 
 // lacksIn lists those of a record, given its standing facts. Each lasts until a later day on which its sender signals
@@ -78,11 +89,11 @@ func (w *World) lacksIn(r Record, standing []Fact) (lacks []lack) {
 		held, _ := w.anchors(f.Value)
 		var l lack
 		for _, days := range slices.Backward(f.Dates.appendRuns(make([]run, 0, 16))) {
-			missing := w.overdue(held, days.last)
-			if missing == 0 || missing == l.missing && days.last < l.until {
+			missing, kept := w.overdue(held, days.last), w.keptTooLong(held, days.last)
+			if missing|kept == 0 || missing|kept == l.missing|l.kept && days.last < l.until {
 				continue
 			}
-			l = lack{held, missing, midnight(days.last) + day, keyset.Never}
+			l = lack{held, missing, kept, midnight(days.last) + day, keyset.Never}
 			l.endAt(r.Facts.From(f.Sender), func(o *Fact) bool {
 				return o.isSignal() && o.Value != f.Value || o.onlyNamesSender()
 			})
@@ -107,7 +118,7 @@ func (f *Fact) onlyNamesSender() bool {
 }
 
 // withLacksKept takes from a record's standing facts the signals that would hide another sender's lack. One that has
-// bad news of its own stays, without the missing keys.
+// bad news of its own stays, with that lack too.
 func (w *World) withLacksKept(standing []Fact, r Record) []Fact {
 	if !r.Facts.hasSenders() {
 		return standing
@@ -119,7 +130,8 @@ func (w *World) withLacksKept(standing []Fact, r Record) []Fact {
 				continue
 			}
 			held, _ := w.anchors(f.Value)
-			if held&l.missing == 0 {
+			worst := held&^l.missing | l.kept
+			if worst == held {
 				continue
 			}
 			hiding := f.Dates.upTo(l.until - 1).without(f.Dates.upTo(l.from - 1))
@@ -128,7 +140,7 @@ func (w *World) withLacksKept(standing []Fact, r Record) []Fact {
 			}
 			f.Dates = f.Dates.without(hiding)
 			if last := hiding.Last(); w.overdue(held, last)|held&^l.held&w.plan.Stolen != 0 || !w.verifies(held, last) {
-				rest := w.asAnchors(w.orOther(held &^ l.missing))
+				rest := w.asAnchors(w.orOther(worst))
 				standing = append(standing, Fact{Field: fieldKeys, Source: Signal, Value: rest, Dates: hiding})
 			}
 		}

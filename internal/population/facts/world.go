@@ -27,6 +27,8 @@ type Outline struct {
 	Signers      []Signers
 	// Stolen has the keys that any step compromises.
 	Stolen keyset.Keys
+	// Revoked has when each stolen key is, by its position. It is keyset.Always if there is no revocation to wait for.
+	Revoked map[int]int64 `json:",omitempty"`
 	// MaxReply is the most that any site sends over UDP.
 	MaxReply int
 }
@@ -40,7 +42,7 @@ type Signers struct {
 // OutlineOf sums a timeline up. Its origin makes no difference.
 func OutlineOf(t *keyset.Timeline) Outline {
 	o := Outline{Start: t.Start.Unix(), Image: t.InitialSigners, Other: t.OtherKey()}
-	o.Stolen = t.Phases[len(t.Phases)-1].Stolen
+	o.Stolen, o.Revoked = t.Phases[len(t.Phases)-1].Stolen, map[int]int64{}
 	for i, key := range t.Keys {
 		since := key.PublishedSince
 		first := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
@@ -48,6 +50,9 @@ func OutlineOf(t *keyset.Timeline) Outline {
 			since = t.Sets[first].From
 		}
 		o.Names, o.Published = append(o.Names, key.Name), append(o.Published, since)
+		if o.Stolen&(1<<i) != 0 {
+			o.Revoked[i] = revocationOf(t, 1<<i)
+		}
 	}
 	for _, since := range append([]int64{keyset.Always}, slices.Sorted(slices.Values(o.Published))...) {
 		if since < 0 {
@@ -66,6 +71,13 @@ func OutlineOf(t *keyset.Timeline) Outline {
 		o.MaxReply = keyset.MaxReplyBytes
 	}
 	return o
+}
+
+func revocationOf(t *keyset.Timeline, key keyset.Keys) int64 {
+	if i := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Revoked&key != 0 }); i >= 0 {
+		return max(t.Sets[i].From, 0)
+	}
+	return keyset.Always
 }
 
 // FragmentsFrom returns since when a site may send replies that do not fit a usual packet, or keyset.Never.
