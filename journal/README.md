@@ -76,6 +76,7 @@ Read these ten first:
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |
 | [missing-evidence](missing-evidence.md) | What the importer makes of evidence that is missing |
 | [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |
+| [senders-of-a-prefix](senders-of-a-prefix.md) | Why a prefix's facts name the address that sent them |
 | [reading-traffic](reading-traffic.md) | How captures are read quickly, and fleets found in them |
 | [watching](watching.md) | What counts as a departure of the real root, and as a jump |
 | [one-rule-for-jumps](one-rule-for-jumps.md) | How a saved jump is carried on, and what ends it |

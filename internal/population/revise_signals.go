@@ -25,6 +25,9 @@ type signalMatcher struct {
 	// networks reads the prefixes, since their addresses come later in the order of ids.
 	records, networks recordReader
 	copies            []inventory.Row
+	// pooled has the facts of the prefix with pooledID, so that each of its signals need not go through every sender.
+	pooledID string
+	pooled   facts.Set
 }
 
 func (v *reviser) matcher(ctx context.Context, newcomers map[string]inventory.Row) (*signalMatcher, error) {
@@ -189,13 +192,12 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	given.Sender = ""
 	signals, isOne := m.from.world.Signals(facts.Record{Registered: &given}), areOne(ids)
 	for _, id := range prefixes {
-		prefix, sent := m.record(id), signals.SentBy(sender.source)
-		switch {
+		switch sent := signals.SentBy(sender.source); {
 		case m.retracts(r):
-			m.copy(r, id, slices.Concat(sent, m.from.world.Against(prefix, sent), sent.WithoutKeys()))
+			m.copy(r, id, append(m.heardBy(id, sent), sent...))
 		case m.areStrangers(ids):
-			m.copy(r, id, append(m.from.world.Against(prefix, sent), sent.WithoutKeys()...))
-		case len(prefix.Facts.From(sender.source)) > 0:
+			m.copy(r, id, m.heardBy(id, sent))
+		case len(m.record(id).Facts.From(sender.source)) > 0:
 			m.copy(r, id, sent.WithoutKeys())
 		}
 	}
@@ -215,6 +217,19 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 		}
 	}
 	return err
+}
+
+// heardBy returns what a prefix learns from the signals of addresses that have rows of their own.
+func (m *signalMatcher) heardBy(prefix string, sent facts.Set) facts.Set {
+	if len(sent) == 0 {
+		return nil
+	}
+	record := m.record(prefix)
+	if prefix != m.pooledID {
+		m.pooledID, m.pooled = prefix, slices.Clone(record.Facts.Pooled())
+	}
+	record.Facts = m.pooled
+	return append(m.from.world.Against(record, sent), sent.WithoutKeys()...)
 }
 
 // areStrangers reports whether nothing but signals has spoken of some rows.
@@ -247,10 +262,10 @@ func (m *signalMatcher) missedBy(id string) (facts.Set, error) {
 	if !areOne(ids) {
 		own, shared = nil, append(shared, own...)
 	}
-	shared = append(shared, sent...)
 	if len(shared) > 0 {
-		own = slices.Concat(own, world.Against(m.record(id), shared), sent.WithoutKeys())
+		own = append(own, world.Against(m.record(id), shared)...)
 	}
+	own = append(own, m.heardBy(id, sent)...)
 	return own, cmp.Or(err, m.records.err, m.networks.err)
 }
 
@@ -403,41 +418,4 @@ func (r *Roster) WithSharedSignals(ctx context.Context) (*Roster, error) {
 		return nil, err
 	}
 	return r.with(p)
-}
-
-// A recordReader keeps a chunk open for as long as it is asked about ids in order.
-type recordReader struct {
-	roster *Roster
-	part   *part
-	chunk  int
-	id     string
-	last   facts.Record
-	err    error
-}
-
-// record is empty for a stranger, and lasts until the next call.
-func (c *recordReader) record(id string) facts.Record {
-	chunk := c.roster.chunkWith(id)
-	if chunk < 0 || c.err != nil {
-		return facts.Record{}
-	}
-	if c.part == nil || chunk != c.chunk || id < c.id {
-		c.part, c.err = c.roster.openWithColumns(c.roster.manifest.Inventory, chunk)
-		if c.err != nil {
-			return facts.Record{}
-		}
-	}
-	if id != c.id {
-		c.last = c.part.record(id)
-	}
-	c.chunk, c.id = chunk, id
-	return c.last
-}
-
-// canRetract reports whether the resolver with an id has, or had, the facts of a row.
-func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
-	given := facts.Row{Partial: true}
-	r.Fill(&given)
-	_, refusal := c.roster.world.Retract(c.record(id), &given)
-	return refusal == nil
 }

@@ -16,4 +16,4 @@
 
 **Tests.** The seeded `TestABadSignalReachesThePrefixOrTheAddressInAnyOrder`, `TestANewPopulationMissesNoSignal` and `TestARegisteredSignalCannotMissItsPrefix`, each seen to fail before. One row of `TestASignalIsRetractedFromThePrefixThatGotIt` demanded that a signal which was sent twice outlast its retraction. The two orders now store the same facts, so it demands that it goes.
 
-**Cost.** An address that is added late may take a neighbour's lack, until its own next signal or copy. Retracting one address's signal also takes a neighbour's equal one of that day from the prefix. The two refusals are new.
+**Cost.** The two refusals are new. A healthy address that was added late became `unknown`, until [the prefix kept its senders](../senders-of-a-prefix.md).

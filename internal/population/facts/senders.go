@@ -49,8 +49,8 @@ func (s Set) WithoutKeys() (sent Set) {
 	return sent
 }
 
-// pooled returns the facts as if one sender had given them all.
-func (s Set) pooled() (all Set) {
+// Pooled returns the facts as if one sender had given them all.
+func (s Set) Pooled() (all Set) {
 	if !s.hasSenders() {
 		return s
 	}

@@ -89,7 +89,7 @@ func (w *World) standing(all []Fact, r Record) []Fact {
 	if r.Registered != nil {
 		all = w.registered(all, r)
 	}
-	for _, f := range r.Facts.pooled() {
+	for _, f := range r.Facts.Pooled() {
 		f.Row = 0
 		if f.isTimeless() {
 			f.Dates, f.With = "", ""
