@@ -61,7 +61,7 @@ func ParseAxis(text string) (Axis, error) {
 			return axis, err
 		}
 	}
-	axis.Values, err = expandList(list)
+	axis.Values, err = expandList(list, commaInNumber)
 	return axis, err
 }
 
@@ -76,7 +76,7 @@ func isHalfShift(item string) bool {
 
 // ParseSeeds reads a list such as "1..5" or "1,7,42".
 func ParseSeeds(text string) ([]uint64, error) {
-	values, err := expandList(text)
+	values, err := expandList(text, zeroAfterComma)
 	if err != nil {
 		return nil, err
 	}
@@ -91,10 +91,13 @@ func ParseSeeds(text string) ([]uint64, error) {
 	return seeds, nil
 }
 
+// zeroAfterComma is all that gives away a comma within a seed, since seeds come in any order and size.
+var zeroAfterComma = regexp.MustCompile(`\d,0\d`)
+
 // commaInNumber finds what reads better as a mark of thousands or decimals, which files may have, than as a list.
 // Something like 100,200 is a list.
 var commaInNumber = regexp.MustCompile(strings.Join([]string{
-	`\d,0\d`,                  // 1,000
+	zeroAfterComma.String(),   // 1,000
 	`\d,\d{3},\d\d?,\d{3}\b`,  // 1,500,2,500
 	`\d{3},[1-9],\d{3}\b`,     // 900,1,500
 	`\d,\d{3}\b.*, `,          // 1,500, 2000
@@ -104,8 +107,8 @@ var commaInNumber = regexp.MustCompile(strings.Join([]string{
 }, "|"))
 
 // expandList returns the distinct values of a list, in order.
-func expandList(list string) ([]string, error) {
-	if commaInNumber.MatchString(list) {
+func expandList(list string, strayComma *regexp.Regexp) ([]string, error) {
+	if strayComma.MatchString(list) {
 		return nil, fault.BadInputf("%s seems to have a comma within a number, but commas separate values",
 			input.Quote(list)).WithFix("write lists like 1000,10000 or 0%%,0.5%%")
 	}

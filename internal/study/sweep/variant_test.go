@@ -31,13 +31,13 @@ func TestValues(t *testing.T) {
 		"2028-07-01..2028-07-20/14d":     "2028-07-01 2028-07-15",
 		"2028-07-01T16:00:00Z, bind , 3": "2028-07-01T16:00:00Z bind 3",
 	} {
-		values, err := expandList(list)
+		values, err := expandList(list, commaInNumber)
 		if got := strings.Join(values, " "); err != nil || got != want {
 			t.Errorf("%s gives %q with the error %v, want %q", list, got, err, want)
 		}
 	}
 	for _, list := range []string{"", "1,,2", "5..1", "1..5/0", "1d..5%", "1..1001", "0s..200d/1s", "-9e18..9e18"} {
-		if _, err := expandList(list); fault.KindOf(err) != fault.BadInput {
+		if _, err := expandList(list, commaInNumber); fault.KindOf(err) != fault.BadInput {
 			t.Errorf("%q gives the error %v", list, err)
 		}
 	}
@@ -48,12 +48,14 @@ func TestACommaWithinANumberIsRefused(t *testing.T) {
 		"1,000", "1,000,10,000", "2,050", "1,500,2,500", "1,500, 2000", "900, 1,500", "1,000..5,000", "1,200..300,500",
 		"900,1,500", "1..9000/1,000", "1,000d", "0,5%", "1%,1,5%", "1%..2%/0,5%", "0,05",
 	} {
-		_, seedsErr := ParseSeeds(list)
-		_, axisErr := ParseAxis("users=" + list)
-		for _, err := range []error{seedsErr, axisErr} {
-			if err == nil || !strings.Contains(err.Error(), "comma within a number") {
-				t.Errorf("%q gives the error %v", list, err)
-			}
+		_, err := ParseAxis("users=" + list)
+		if err == nil || !strings.Contains(err.Error(), "comma within a number") {
+			t.Errorf("%q gives the error %v", list, err)
+		}
+	}
+	for list, want := range map[string]int{"1,000": 0, "1..1,000": 0, "2,050": 0, "42,123,7,999": 4, "900,1,500": 3} {
+		if seeds, err := ParseSeeds(list); len(seeds) != want {
+			t.Errorf("%q gives the seeds %v, and the error %v", list, seeds, err)
 		}
 	}
 }
