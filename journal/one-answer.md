@@ -11,7 +11,7 @@ The command, HTTP, the console and the exported record [disagreed](bugs/each-int
 
 ## Options
 
-**The seed of a phase.** Figures are those of the seed that comes nearest to the phase's limits. The same rule for owners was the first guess, and is wrong: in `publish` all seeds often tie, the first then wins, and the letters miss the bank that breaks the switch on the second. So a phase's owners are on its own seed only if it is no `go`.
+**The seed of a phase.** Figures are those of the seed that comes nearest to the phase's limits. The same rule for owners was the first guess, and is wrong: in `publish` all seeds often tie, the first then wins, and the letters miss the bank that breaks the switch on the second. So a phase's owners are on its own seed only if it is no `go`. [Users at risk](bugs/a-tie-of-seeds-hid-a-risk.md) break a tie.
 
 **Where a story meets the record.** `service` cannot read saved signals, since that takes `observe`, which lies above it. Adding the sentences on both sides of the route would have doubled them on a cluster. So `Service.Explain` stays a plain replay, with its own route, and `explain` over HTTP is `analysis.Explain`. That looks for one resolver among the signals, without a pass over the others.
 

@@ -23,6 +23,8 @@ type Ruling struct {
 	Margin *int64 `json:"margin,omitempty"`
 	// Cause is that of the phase's Limit, if the limit is not met.
 	Cause string `json:"cause,omitempty"`
+	// UsersAtRisk is that of its phase, if there are several seeds. It tells the worse of two with the same margin.
+	UsersAtRisk int64 `json:"users_at_risk,omitempty"`
 }
 
 // RuleOn returns the ruling on one phase, given its report on each of the seeds.
@@ -38,6 +40,9 @@ func RuleOn(seeds []uint64, reports []Phase, forecast bool) Ruling {
 		each[i].Decision, decisions[i] = p.Decision, p.Decision
 		if p.Limit != nil {
 			each[i].Margin = new(p.Limit.Margin)
+		}
+		if len(seeds) > 1 {
+			each[i].UsersAtRisk = p.UsersAtRisk
 		}
 	}
 	ruling := slices.MinFunc(each, func(a, b Ruling) int { return cmp.Or(worseFirst(a, b), tighterFirst(a, b)) })
@@ -86,8 +91,8 @@ func (r Ruling) rank() int {
 func worseFirst(a, b Ruling) int { return cmp.Compare(a.rank(), b.rank()) }
 
 func tighterFirst(a, b Ruling) int {
-	if a.Margin == nil || b.Margin == nil {
-		return 0
+	if a.Margin == nil || b.Margin == nil || *a.Margin == *b.Margin {
+		return cmp.Compare(b.UsersAtRisk, a.UsersAtRisk)
 	}
 	return cmp.Compare(*a.Margin, *b.Margin)
 }

@@ -38,7 +38,10 @@ and one does nothing. Then it compares how long each resolver fails, up to the p
 				if err != nil {
 					return err
 				}
-				scope := run.AsOrigin().Scope(run.Run, []uint64{run.Seed})
+				scope, err := service.Scope(ctx, svc, run.AsOrigin(), []uint64{run.Seed})
+				if err != nil {
+					return err
+				}
 				document := map[string]any{"run": run.Name, "back_outs": results}
 				if scope != nil {
 					document["scope"] = scope

@@ -39,7 +39,8 @@ func (a *app) ownersCommand() *cobra.Command {
 
 Each resolver counts once, under the worst that happens to it: broken (failing for a day or more
 in a phase, or at its end), at risk, or interrupted (it is known to fail for less). One that fails
-behind a failing cache counts for that cache's owner. A real rollover includes its forecast.
+behind a failing cache counts for that cache's owner, and for its own if it trusts a stolen key
+that decides the run. A real rollover includes its forecast.
 
 Each owner has a status: open, promised, overdue, contradicted or confirmed. One who has promised
 a fix stays on the list, and so does one whose saved signals lack a key against the forecast.`,

@@ -43,6 +43,13 @@ func study[Result any](
 		if err != nil {
 			return err
 		}
+		scope, err := service.Scope(ctx, svc, run.AsOrigin(), run.AllSeeds())
+		if err != nil {
+			return err
+		}
+		for _, sentence := range scope {
+			a.notef("%s", sentence)
+		}
 		bar := a.startBar("rehearsing")
 		stopNotes := a.noteProgress(bar, scratch)
 		scratch.Service, scratch.Progress = svc, bar.set

@@ -26,7 +26,9 @@ func TestStudiesSayWhatHasBecomeOfTheirRun(t *testing.T) {
 		name := strings.Fields(swept(t, address, "run=first&seeds=4711&"+form))[0]
 		studies = append(studies, link("sweep", "name", name))
 	}
-	studies = append(studies, "run?run=branch", "brief?run=branch")
+	submit(t, address+"what-if", "run=branch&name=further&at-2=%2B1d", "")
+	ofBranch := strings.Fields(swept(t, address, "run=branch&seeds=4711&dates="))[0]
+	studies = append(studies, "run?run=branch", "brief?run=branch", "run?run=further", link("sweep", "name", ofBranch))
 	each := func(check func(*testing.T, string, string, ...string), words ...string) {
 		t.Helper()
 		for _, page := range studies {

@@ -94,11 +94,9 @@ func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request)
 		}
 	}
 	s.group(runs)
-	now, err := service.Bearer(ctx, p.svc, s.origin)
-	if err != nil {
+	if err := s.compareWithOrigin(ctx, p.svc); err != nil {
 		return err
 	}
-	s.compareWith(now)
 	const inFlight = 8
 	err = parallel.Limited(ctx, len(s.Variants), inFlight, func(ctx context.Context, i int) error {
 		return p.describe(ctx, s.Variants[i])
@@ -137,12 +135,17 @@ func (s *sweepView) group(runs []journal.Run) {
 	}
 }
 
-// compareWith takes the run that has the swept one's name now.
-func (s *sweepView) compareWith(now journal.Run) {
+// compareWithOrigin says what has become of the run that was swept.
+func (s *sweepView) compareWithOrigin(ctx context.Context, svc service.Service) error {
+	now, err := service.Bearer(ctx, svc, s.origin)
+	if err != nil {
+		return err
+	}
 	if len(s.Variants) > 0 && len(s.Variants[0].Runs) < s.Variants[0].Seeds {
 		s.seeds = append(s.seeds, now.AllSeeds()...) // Those may yet come, and until then no variant is a go.
 	}
-	s.Of, s.Scope = s.origin.Label(now), append(s.origin.Scope(now, s.seeds), s.Scope...)
+	scope, err := service.Scope(ctx, svc, s.origin, s.seeds)
+	s.Of, s.Scope = s.origin.Label(now), append(scope, s.Scope...)
 	for _, v := range s.Variants {
 		if s.Of != s.origin.Run {
 			v.aside = ", for the run as it was"
@@ -150,6 +153,7 @@ func (s *sweepView) compareWith(now journal.Run) {
 			v.aside = ", but not tried on all of the run's seeds"
 		}
 	}
+	return err
 }
 
 // describe reads a variant's plan and figures.

@@ -145,15 +145,21 @@ func (r Run) ScreenOf() string {
 	return ""
 }
 
-// Scope is that of the run's own report, given the run that has its origin's name now.
-func (r Run) Scope(origin Run) (sentences []string) {
-	if sweep := r.ScreenOf(); sweep != "" {
-		sentences = append(sentences, fmt.Sprintf("This is only the screen of the variant %q in %s. "+
-			"It leaves out overload, since its root drops nothing, so its go is not the variant's.",
-			r.Variants[sweep].Settings, sweep))
+// ScreenScope holds of a screen, and of all that is made from it.
+func (r Run) ScreenScope() []string {
+	sweep := r.ScreenOf()
+	if sweep == "" {
+		return nil
 	}
-	if r.SeedOf == "" {
-		sentences = append(sentences, r.MadeFrom().Scope(origin, r.AllSeeds())...)
+	return []string{fmt.Sprintf("Run %s is only the screen of the variant %q in %s. "+
+		"It leaves out overload, since its root drops nothing, so its go is not the variant's.",
+		r.Name, r.Variants[sweep].Settings, sweep)}
+}
+
+// Scope is that of the run's own report, given how it falls short of its origins.
+func (r Run) Scope(ofOrigins []string) []string {
+	if r.SeedOf != "" {
+		ofOrigins = nil
 	}
-	return append(sentences, r.inheritedTrouble().sentences()...)
+	return slices.Concat(r.ScreenScope(), ofOrigins, r.inheritedTrouble().sentences())
 }

@@ -39,11 +39,11 @@ func (l *Local) report(ctx context.Context, run journal.Run) (report.Report, err
 	if err != nil {
 		return report.Report{}, err
 	}
-	origin, err := Bearer(ctx, l, run.MadeFrom())
+	ofOrigins, err := Scope(ctx, l, run.MadeFrom(), run.AllSeeds())
 	if err != nil {
 		return report.Report{}, err
 	}
-	result.Scope = run.Scope(origin)
+	result.Scope = run.Scope(ofOrigins)
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model
 	}

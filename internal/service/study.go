@@ -59,6 +59,23 @@ func Bearer(ctx context.Context, s Service, origin journal.Origin) (journal.Run,
 	return Shown(ctx, s, run)
 }
 
+// Scope says how a study on some seeds falls short of its origin, of what that was made from, and so on.
+func Scope(ctx context.Context, s Service, origin journal.Origin, seeds []uint64) (sentences []string, _ error) {
+	for seen := map[string]bool{"": true}; !seen[origin.Run]; { // A client may have given any origin.
+		now, err := Bearer(ctx, s, origin)
+		if err != nil {
+			return nil, err
+		}
+		sentences = append(sentences, origin.Scope(now, seeds)...)
+		if origin.IsGone(now) {
+			break
+		}
+		sentences = append(sentences, now.ScreenScope()...)
+		seen[origin.Run], origin = true, now.MadeFrom()
+	}
+	return sentences, nil
+}
+
 // KeepResult keeps the result of a search that began when the run stood as given.
 // A result that has more to keep than its own JSON shows gives that with a method ToKeep.
 func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, result any) error {

@@ -7,6 +7,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 |---|---|
 | [a-back-out-used-what-it-undoes](a-back-out-used-what-it-undoes.md) | A back-out used evidence of what it undoes |
 | [a-caches-memory-of-bad-data-was-forgotten](a-caches-memory-of-bad-data-was-forgotten.md) | A cache's memory of a retired site's bad data did not reach its clients |
+| [a-caches-owner-was-let-off](a-caches-owner-was-let-off.md) | A cache's owner was let off |
 | [a-copy-cleared-a-doubt-in-two-more-ways](a-copy-cleared-a-doubt-in-two-more-ways.md) | A copy cleared a doubt in two more ways |
 | [a-copy-outlasted-its-layout](a-copy-outlasted-its-layout.md) | A change of the sites hid what a frozen one had left behind |
 | [a-distant-crews-travel-counted-as-work](a-distant-crews-travel-counted-as-work.md) | A distant crew's travel counted as work |
@@ -37,7 +38,9 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-sweep-answered-another-question](a-sweep-answered-another-question.md) | A sweep answered another question than was asked |
 | [a-team-slowed-a-tiny-play](a-team-slowed-a-tiny-play.md) | A team of helpers slowed a tiny play |
 | [a-thin-margin-outran-the-search-for-luck](a-thin-margin-outran-the-search-for-luck.md) | A `go` rested on luck, under a margin that was thinner than the search |
+| [a-tie-of-seeds-hid-a-risk](a-tie-of-seeds-hid-a-risk.md) | A tie of seeds hid a risk |
 | [a-trail-kept-its-crowds](a-trail-kept-its-crowds.md) | A trail kept the crowds of its old phase |
+| [a-trials-trial-forgot-the-record](a-trials-trial-forgot-the-record.md) | A trial's trial forgot the record |
 | [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |

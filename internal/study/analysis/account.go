@@ -25,8 +25,9 @@ type loss struct {
 }
 
 func (a *ailment) loss() loss {
-	times := func(seconds int64) float64 { return float64(float64(a.users) * float64(seconds)) }
-	return loss{Tally{1, a.users}, times(a.secondsFailing + a.atStake), times(a.atStake)}
+	times := func(users, seconds int64) float64 { return float64(float64(users) * float64(seconds)) }
+	possible := times(a.users+a.clients, a.atStake)
+	return loss{Tally{1, a.users}, times(a.users, a.secondsFailing) + possible, possible}
 }
 
 func (l *loss) merge(other loss) {

@@ -60,7 +60,8 @@ func (r *ranking) uncover(patients []patient, number int) error {
 
 // lookForExposure notes whether a stolen key decides the phases in view, of those that can still be changed.
 func (r *ranking) lookForExposure(ctx context.Context) error {
-	if r.run.Job.Timeline().Phases[len(r.run.Phases)-1].Stolen == 0 {
+	isForAnother := r.Cause != "" && r.Cause != verdict.StolenKey.String()
+	if isForAnother || r.run.Job.Timeline().Phases[len(r.run.Phases)-1].Stolen == 0 {
 		return nil
 	}
 	for _, phase := range r.phases {
@@ -78,10 +79,18 @@ func (r *ranking) lookForExposure(ctx context.Context) error {
 }
 
 // expose has a patient that trusts a stolen key count under that too, and for its own owner, whatever else it suffers.
-func (r *ranking) expose(p *patient) {
-	if r.Cause == verdict.StolenKey.String() {
-		p.cause = verdict.StolenKey
-	} else if p.cause != verdict.StolenKey {
+// A cache that fails it still answers for that, by the copy that this adds to some others.
+func (r *ranking) expose(p *patient, copies []patient) []patient {
+	if r.Cause != "" {
+		p.cause, p.culprit = verdict.StolenKey, p.index
+		return copies
+	}
+	if p.culprit != p.index {
+		copies = append(copies, *p)
+		p.culprit, p.twice = p.index, true
+	}
+	if p.cause != verdict.StolenKey {
 		p.covered |= verdict.SetOf(verdict.StolenKey)
 	}
+	return copies
 }

@@ -74,6 +74,8 @@ type ailment struct {
 	users, firstFailure, secondsFailing int64
 	// atStake is the rest of the plan, if it is at risk.
 	atStake int64
+	// clients counts the users who are at stake with it, as those behind a cache that lacks a key are at the gate.
+	clients int64
 	trouble Trouble
 	cause   verdict.Cause
 	// phase is a position among those that were looked at.
@@ -90,7 +92,7 @@ func (a *ailment) finding(run *records.Run, phases []*records.Phase, of records.
 		Resolver: of, Trouble: a.trouble, Phase: phases[a.phase].Step, Forecast: phases[a.phase].Forecast,
 		Cause: a.cause.String(), Remedy: a.cause.Remedy(), SecondsFailing: a.secondsFailing,
 	}
-	if a.trouble == AtRisk && a.cause == verdict.NoCause {
+	if a.onlyLacks() {
 		f.Remedy = remedyForLack
 	}
 	if a.fails() {
@@ -98,6 +100,8 @@ func (a *ailment) finding(run *records.Run, phases []*records.Phase, of records.
 	}
 	return f
 }
+
+func (a *ailment) onlyLacks() bool { return a.trouble == AtRisk && a.cause == verdict.NoCause }
 
 func (a *ailment) fails() bool { return a.trouble == Broken || a.trouble == Interrupted }
 

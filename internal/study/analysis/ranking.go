@@ -27,14 +27,17 @@ type ranking struct {
 	// hidden is nil unless an excepted cause may hide one that is asked for.
 	hidden engine.Hidden
 	// lacking has, by index, the day on which a resolver's signals contradicted its forecast.
-	lacking    map[int]time.Time
+	lacking map[int]time.Time
+	// served has whom each cache serves, if any of those may be one.
+	served     map[int]records.Served
 	byExposure bool
 }
 
 type rankingLane struct {
 	*ranking
-	byName  map[nameHash]*account
-	unknown Tally
+	byName map[nameHash]*account
+	// twice counts those that are also behind a cache, and so in two accounts.
+	unknown, twice Tally
 	// behind holds the loss of each failing cache's clients, by the cache's index and their trouble.
 	behind map[int]*[Broken + 1]loss
 }
@@ -49,6 +52,8 @@ type patient struct {
 	index, culprit int
 	// covered holds the causes that the limits count, and that its main one hides.
 	covered verdict.CauseSet
+	// twice is set if a copy of it counts for its cache.
+	twice bool
 }
 
 func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
@@ -64,6 +69,9 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 	r := &ranking{OwnersQuery: query, run: run, phases: phases}
 	if !query.Now.IsZero() {
 		r.lacking, err = observe.Lacking(ctx, run)
+	}
+	if err == nil {
+		r.served, err = run.CachesIfAny(ctx, slices.Collect(maps.Keys(r.lacking)))
 	}
 	if err := cmp.Or(err, r.lookBehindExcepted(ctx), r.lookForExposure(ctx)); err != nil {
 		return nil, err
@@ -140,18 +148,24 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 		return patients, nil
 	}
 	shard, err := load(number)
+	var copies []patient
 	for i := 0; i < len(patients) && err == nil; i++ {
 		p := &patients[i]
 		r.identify(p, shard)
-		if p.exposed && (r.byExposure || r.Cause == verdict.StolenKey.String()) {
-			r.expose(p)
-		} else if p.failsUpstream() {
+		if p.failsUpstream() {
 			p.culprit, err = r.phases[p.phase].Culprit(shard, p.position, p.cause)
+		}
+		if p.exposed && (r.byExposure || r.Cause == verdict.StolenKey.String()) {
+			copies = r.expose(p, copies)
+		}
+		if p.onlyLacks() {
+			p.clients = max(r.served[p.index].Users-p.users, 0)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
+	patients = append(patients, copies...)
 	return patients, r.uncover(patients, number)
 }
 
@@ -213,6 +227,9 @@ func (l *rankingLane) count(p *patient) {
 		a := l.accountOf(p)
 		a.add(p, p.trouble, p.loss())
 		a.list(p, l.Examples)
+		if p.twice {
+			l.twice.add(p.users)
+		}
 	}
 }
 
@@ -257,6 +274,7 @@ func (r *ranking) result() *Owners {
 	for lane, l := range r.lanes {
 		result.Owners = append(result.Owners, owners[lane]...)
 		result.Unknown.merge(l.unknown)
+		result.merge(Tally{-l.twice.Resolvers, -l.twice.Users}) // Adding up the owners will count them twice.
 	}
 	return result
 }

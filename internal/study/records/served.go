@@ -123,6 +123,14 @@ func (r *Run) caches(ctx context.Context) (map[int]Served, error) {
 	return routes.Served(), err
 }
 
+// CachesIfAny returns whom each cache serves, by its index, unless none of some resolvers can be one.
+func (r *Run) CachesIfAny(ctx context.Context, indexes []int) (map[int]Served, error) {
+	if !slices.ContainsFunc(indexes, r.Job.Roster().MayBeCache) {
+		return nil, nil
+	}
+	return r.caches(ctx)
+}
+
 // A Sender is the resolver that a source is.
 type Sender struct {
 	Resolver
@@ -144,10 +152,7 @@ func (r *Run) Senders(ctx context.Context, names []string) (map[string]*Sender, 
 	if err != nil || len(rowsOf) == 0 {
 		return senders, err
 	}
-	var caches map[int]Served
-	if slices.ContainsFunc(slices.Collect(maps.Keys(byIndex)), r.Job.Roster().MayBeCache) {
-		caches, err = r.caches(ctx)
-	}
+	caches, err := r.CachesIfAny(ctx, slices.Collect(maps.Keys(byIndex)))
 	for index, s := range byIndex {
 		s.Served = caches[index]
 		s.Served.Users = max(s.Served.Users, r.UsersOf(s.ID, s.Users))
