@@ -41,7 +41,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
 - Lacks are held against the first seed's forecast only. The gate's replay of luck skips clients' own luck and a fleet's drift.
 - A prefix that took a lack from an address with its own row stays `unknown` after that address is mended, until another signals or the prefix is observed. An address that lacks a key for under 45 days and then falls silent [does not hold its prefix](senders-of-a-prefix.md).
-- A row with a port diverts its address's signal from a prefix. Ids such as `/25` or `udp://…` are accepted and match no signal. A retired server's departure may never lift.
+- A retired server's departure may never lift.
 
 **Verdicts**
 

@@ -1,10 +1,12 @@
 package population_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -160,4 +162,13 @@ func TestANewcomerHearsWhatItsSourceHasSignalled(t *testing.T) {
 			same(t, []any{id, i, true, int64(9)}, []any{id, i, resolver.ObservedAt() > 0, resolver.Users})
 		}
 	}
+}
+
+func TestAnIdThatNoSignalFindsIsRefused(t *testing.T) {
+	var wrong error
+	accepted := errors.New("it is accepted")
+	if population.CheckID("192.0.2.0/25") == nil || population.CheckID("udp://192.0.2.7") == nil {
+		wrong = accepted
+	}
+	known.Issue(t, wrong, accepted)
 }
