@@ -19,11 +19,18 @@ const (
 
 // Read reads and validates a plan file. It inlines the key files that the plan names, which are relative to it.
 func Read(path string) (*Plan, error) {
+	p, _, err := ReadWithText(path)
+	return p, err
+}
+
+// ReadWithText also returns what the file held, since a pipe can be read only once.
+func ReadWithText(path string) (*Plan, []byte, error) {
 	data, err := input.ReadFile(path, input.MaxFileBytes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return (&reader{keyFiles: true}).read(path, data)
+	p, err := (&reader{keyFiles: true}).read(path, data)
+	return p, data, err
 }
 
 // Parse reads and validates a plan in YAML or JSON. It opens no file, so it is

@@ -68,12 +68,29 @@ func (p Phase) Reason() string {
 			"played to the end, since another phase is no go.", p.Step)
 	case p.Decision == Undecided && l.PeakAllowed == 0:
 		return "The population has no users, so no share of them can decide."
-	case l.UsersFailing+l.UsersUnknown == 0:
-		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
-			p.Step, display.Plural(l.Margin, "user"), l.allowance())
 	}
-	return fmt.Sprintf("The margin in %s is %s: %s failing or unknown %s, where %s.",
-		p.Step, display.Plural(l.Margin, "user"), usersAre(l.UsersFailing+l.UsersUnknown), l.when(), l.allowance())
+	return p.marginInWords()
+}
+
+func (p Phase) marginInWords() string {
+	l := p.tightest()
+	use := l.allowance() + ", and none of that is used"
+	if users := l.UsersFailing + l.UsersUnknown; users > 0 {
+		use = fmt.Sprintf("%s failing or unknown %s, where %s", usersAre(users), l.when(), l.allowance())
+	}
+	text := fmt.Sprintf("The margin in %s is %s: %s.", p.Step, display.Plural(l.Margin, "user"), use)
+	if l == p.Stressed {
+		text += " That is on the worst draw that was tried, and the records have more room."
+	}
+	return text
+}
+
+// tightest returns the limit that has the phase's margin. For a go, that is the one on the worst draw.
+func (p Phase) tightest() *Limit {
+	if p.Decision == Go && p.Stressed != nil {
+		return p.Stressed
+	}
+	return p.Limit
 }
 
 func usersAre(n int64) string {
@@ -150,6 +167,11 @@ func (b Basis) Premises() []string {
 		return append([]string{restsOnPromises}, b.Assumptions...)
 	}
 	return b.Assumptions
+}
+
+// PremisesBeside leaves out those that a report's Reason has already.
+func (b Basis) PremisesBeside(reason string) []string {
+	return slices.DeleteFunc(slices.Clone(b.Premises()), func(s string) bool { return strings.Contains(reason, s) })
 }
 
 // With returns the promises and assumptions of two runs together.

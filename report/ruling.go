@@ -39,7 +39,7 @@ func RuleOn(seeds []uint64, reports []Phase, forecast bool) Ruling {
 		}
 		each[i].Decision, decisions[i] = p.Decision, p.Decision
 		if p.Limit != nil {
-			each[i].Margin = new(p.Limit.Margin)
+			each[i].Margin = new(p.tightest().Margin)
 		}
 		if len(seeds) > 1 {
 			each[i].UsersAtRisk = p.UsersAtRisk

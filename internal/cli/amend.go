@@ -118,7 +118,10 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		if len(files.added) > 0 || files.revises() {
 			run, revised, err = a.saveRevision(ctx, svc, request, p, files)
 		} else {
-			run, err = saveAmendment(ctx, svc, request, p, resolvers)
+			revised.base, err = svc.Run(ctx, request.Run)
+			if err == nil {
+				run, err = saveAmendment(ctx, svc, request, p, resolvers)
+			}
 		}
 		if err != nil {
 			return err
@@ -126,7 +129,11 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		if dryRun {
 			return a.print(tried.preview, func(s *screen) { a.drawPreview(s, tried.preview) })
 		}
-		a.notef("The amendment is saved.")
+		if run.Head == revised.base.Head {
+			a.notef("Run %s already has this, so nothing new is saved.", run.Name)
+		} else {
+			a.notef("The amendment is saved.")
+		}
 		run, err = a.awaitIfAdvancing(ctx, svc, run, noWait)
 		if err != nil {
 			return err

@@ -16,6 +16,9 @@ func (a *app) printUpdate(
 	ctx context.Context, svc service.Service, run journal.Run, changes []population.Change,
 ) error {
 	result, err := service.ReportOf(ctx, svc, run)
+	if err == nil {
+		run, result, err = a.asShown(ctx, svc, run, result, "")
+	}
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ type revision struct {
 	changes    []population.Change
 	// repeats is set if the files only add mends that the population has already.
 	repeats bool
+	// base is the run that it was made from.
+	base journal.Run
 }
 
 func revise(
@@ -69,6 +71,7 @@ func (a *app) saveRevision(
 		request.Inputs = &was.Inputs
 		saved, refusal := saveAmendment(ctx, svc, request, p, revised.population)
 		if refusal == nil || fault.KindOf(refusal) != fault.Refused {
+			revised.base = base
 			return saved, revised, refusal
 		}
 		base, err = svc.Run(ctx, request.Run)

@@ -74,7 +74,7 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut, premises []str
 			s.heading("Backing out instead of " + b.Before + ", on " + display.Time(b.At))
 		}
 		if b.Impossible != "" {
-			s.textf("  There is no way back: %s.", b.Impossible)
+			s.textf("  %s", b.Obstacle())
 			continue
 		}
 		if len(b.Unsaved) > 0 {

@@ -60,7 +60,7 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 			guard.Force = true // What is there now is this search's own.
 			return err
 		}
-		query.Found = write
+		query.Found, query.Now = write, time.Now()
 		result, err := remedy.Find(ctx, scratch, run, query)
 		if result == nil {
 			return nil, err
@@ -96,7 +96,7 @@ func drawRemedy(s *screen, result *remedy.Result, dir string) {
 		s.textf("On %s, %s %s.", display.Time(amendment.At), amendment.Actor, strings.Join(amendment.Changes, "; "))
 	}
 	s.textf("%s", result.Outcome())
-	drawPremises(s, result.Assumptions)
+	drawPremises(s, result.PremisesBeside(result.Reason))
 	for _, o := range result.Options {
 		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))
 		drawOption(s, o)

@@ -71,15 +71,9 @@ func (a *app) printReport(
 func (a *app) showReport(
 	ctx context.Context, svc service.Service, run journal.Run, whole report.Report, step string,
 ) error {
-	run, err := service.Shown(ctx, svc, run)
+	run, whole, err := a.asShown(ctx, svc, run, whole, step)
 	if err != nil {
 		return err
-	}
-	if !a.json {
-		_, whole, err = records.ChooseFigures(ctx, svc, run, whole, records.WorstSeed, step)
-		if err != nil {
-			return err
-		}
 	}
 	result := whole
 	if step != "" {
@@ -93,6 +87,17 @@ func (a *app) showReport(
 	return a.print(result, func(s *screen) {
 		a.drawReport(run, reportView{screen: s, Report: result, whole: whole, detailed: step != ""})
 	})
+}
+
+// asShown gives a report the figures of its worst seed, unless it is to be JSON, which has those of the first.
+func (a *app) asShown(
+	ctx context.Context, svc service.Service, run journal.Run, whole report.Report, step string,
+) (journal.Run, report.Report, error) {
+	run, err := service.Shown(ctx, svc, run)
+	if err == nil && !a.json {
+		_, whole, err = records.ChooseFigures(ctx, svc, run, whole, records.WorstSeed, step)
+	}
+	return run, whole, err
 }
 
 func (a *app) drawReport(run journal.Run, v reportView) {

@@ -58,7 +58,7 @@ func drawRuns(s *screen, runs []journal.Run, hidden int) {
 		})
 	}
 	if len(rows) > 0 {
-		s.table([]string{"run", "created", ">resolvers", ">seed", "steps saved", "decision", "kind"}, rows)
+		s.table([]string{"=run", "created", ">resolvers", ">seed", "steps saved", "decision", "=kind"}, rows)
 	} else if hidden == 0 {
 		s.textf(`There are no runs yet. Start one with "rollcall rehearse".`)
 	}
@@ -83,6 +83,8 @@ func runState(run journal.Run) tinted {
 	switch {
 	case run.Model != jobs.Model:
 		return faint(cell.text + " (model " + run.Model + ")")
+	case run.Ruling().Decision == report.Go && run.Reservation() != "":
+		return warning(cell.text + ", " + run.Reservation())
 	case run.Ruling().Decision == report.Go && run.Promised:
 		return warning(cell.text + ", on promises")
 	}

@@ -84,24 +84,28 @@ func (s *screen) heading(title string) {
 }
 
 // table writes rows under a header. A title that starts with ">" aligns its
-// column to the right. The widest columns wrap when the screen is too narrow.
+// column to the right. The widest columns wrap when the screen is too narrow,
+// but under a title that starts with "=" no word is broken, since it may be copied.
 func (s *screen) table(header []string, rows [][]any) {
 	t := table.NewWriter()
 	t.SetStyle(table.Style{Box: table.BoxStyle{PaddingLeft: "  "}})
 	t.SuppressTrailingSpaces()
 	columns := make([]table.ColumnConfig, len(header))
-	widths := make([]int, len(header))
+	widths, least := make([]int, len(header)), make([]int, len(header))
 	cells := func(values []any) table.Row {
 		row := make(table.Row, len(values))
 		for i, value := range values {
 			cell := s.render(value)
 			row[i], widths[i] = cell, max(widths[i], text.StringWidthWithoutEscSequences(cell))
+			if strings.HasPrefix(header[i], "=") {
+				least[i] = max(least[i], longestWord(cell))
+			}
 		}
 		return row
 	}
 	titles := make([]any, len(header))
 	for i, title := range header {
-		title, right := strings.CutPrefix(title, ">")
+		title, right := strings.CutPrefix(strings.TrimPrefix(title, "="), ">")
 		titles[i], columns[i].Number = faint(title), i+1
 		if right {
 			columns[i].Align, columns[i].AlignHeader = text.AlignRight, text.AlignRight
@@ -112,10 +116,17 @@ func (s *screen) table(header []string, rows [][]any) {
 		t.AppendRow(cells(row))
 	}
 	for i, width := range fit(widths) {
-		columns[i].WidthMax, columns[i].WidthMaxEnforcer = width, text.WrapSoft
+		columns[i].WidthMax, columns[i].WidthMaxEnforcer = max(width, least[i]), text.WrapSoft
 	}
 	t.SetColumnConfigs(columns)
 	s.out.WriteString(t.Render() + "\n")
+}
+
+func longestWord(cell string) (width int) {
+	for word := range strings.FieldsSeq(cell) {
+		width = max(width, text.StringWidthWithoutEscSequences(word))
+	}
+	return width
 }
 
 // fit narrows the widest columns until a table fits the screen. It leaves room for any number or date.

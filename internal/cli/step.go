@@ -171,7 +171,7 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	if err != nil {
 		return err
 	}
-	err = a.print(trial, func(s *screen) { drawTrial(s, trial) })
+	err = a.print(trial, func(s *screen) { drawTrial(s, trial, isAnswered(run, request)) })
 	if err == nil && trial.Limited && trial.Decision != report.Go {
 		return fault.Refusedf("the step would be saved, but the plan's limit is not met: %s is %s",
 			trial.Step, trial.Decision)
@@ -193,7 +193,13 @@ func drawEntries(s *screen, run string, entries []journal.Entry) {
 	s.table([]string{"kind", "step", "details"}, rows)
 }
 
-func drawTrial(s *screen, trial service.Trial) {
+// isAnswered reports whether a request gives the reason for a run's next step.
+func isAnswered(run journal.Run, request service.StepRequest) bool {
+	phase, _ := run.Find(request.Step)
+	return phase == run.Saved+1 && request.Reason != ""
+}
+
+func drawTrial(s *screen, trial service.Trial, answered bool) {
 	drawEntries(s, trial.Run, trial.Entries)
 	s.line()
 	s.line(strong("Decision for "+trial.Step+": "), decisionCell(trial.Decision))
@@ -202,7 +208,11 @@ func drawTrial(s *screen, trial service.Trial) {
 		s.textf("  %s", warning)
 	}
 	if len(trial.Objections) > 0 {
+		needs := "It needs --reason, because"
+		if answered {
+			needs = "Your reason would answer the objection that"
+		}
 		s.line()
-		s.textf("The run's next step is irreversible. It needs --reason, because %s.", trial.Objections)
+		s.textf("The run's next step is irreversible. %s %s.", needs, trial.Objections)
 	}
 }

@@ -66,7 +66,11 @@ func drawOutcomes(s *screen, outcomes []*sweep.Outcome, runner *sweep.Runner) {
 	title := ">users affected"
 	if outcomes[0].UsersAllowed != nil {
 		title = ">users at limit"
-		s.textf("Users at limit are those failing or unknown when the run is nearest to a limit, or farthest over.")
+		s.textf("Users at limit are those failing or unknown when %s is nearest to a limit, or farthest over.",
+			cmp.Or(runner.Phase, "the run"))
+	}
+	if outcomes[0].UsersAllowed != nil && runner.Phase != "" {
+		s.textf("The decision is the whole run's. It names the first phase that has it, if that is another.")
 	}
 	header = append(header, ">failing at end", title)
 	if len(runner.Seeds) > 1 {
@@ -110,8 +114,9 @@ func (a *app) drawDraws(
 	share := fmt.Sprintf("%d%% go", 100*draws.Go/draws.Count)
 	s.line(strong(share), " on ", display.Plural(len(runner.Seeds), "seed"))
 	s.textf("%s, %s.", premise, draws.Chances)
-	s.textf("Users failing or unknown when a run is nearest to a limit, or farthest over: %s in the median draw, "+
-		"and %s at the 95th percentile.", display.Count(draws.MedianUsers), display.Count(draws.HighUsers))
+	s.textf("Users failing or unknown when %s is nearest to a limit, or farthest over: %s in the median draw, "+
+		"and %s at the 95th percentile.",
+		cmp.Or(runner.Phase, "a run"), display.Count(draws.MedianUsers), display.Count(draws.HighUsers))
 	next := []suggestion{try("when you are done with its runs", "delete", runner.Name)}
 	if o := draws.Mildest; o != nil {
 		s.heading("The mildest draw that is not a go")
@@ -156,14 +161,15 @@ func outcomeCell(o *sweep.Outcome, shown string) tinted {
 }
 
 func afterSweep(outcomes []*sweep.Outcome) []suggestion {
-	last := outcomes[len(outcomes)-1].Runs[0].Run
+	first, last := outcomes[0].Runs[0].Run, outcomes[len(outcomes)-1].Runs[0].Run
 	if len(outcomes) == 1 {
 		return []suggestion{try("the first seed in full", "report", last)}
 	}
-	return []suggestion{
-		try("the last variant in full", "report", last),
-		try("the first against the last", "diff", outcomes[0].Runs[0].Run, last),
+	next := []suggestion{try("the last variant in full", "report", last)}
+	if first != last { // Variants of capacity share their screen.
+		next = append(next, try("the first against the last", "diff", first, last))
 	}
+	return next
 }
 
 func drawScreened(s *screen, outcomes []*sweep.Outcome) {

@@ -20,7 +20,7 @@ import (
 // studyKinds has each search about a run, by the name of its page and of its kept result.
 var studyKinds = map[string]func(context.Context, *sweep.Scratch, journal.Run) (any, error){
 	remedy.Study: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
-		return remedy.Find(ctx, scratch, run, remedy.Query{})
+		return remedy.Find(ctx, scratch, run, remedy.Query{Now: time.Now()})
 	},
 	remedy.SizeStudy: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
 		return remedy.Size(ctx, scratch, run)

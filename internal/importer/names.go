@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/miekg/dns"
+
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -48,6 +50,16 @@ func (n KeyNames) OfTag(tag uint16) (string, error) {
 	}
 	return "", fault.BadInputf("the plan has two keys with the tag %d, which a signal cannot tell apart", tag).
 		WithFix("choose one with --key %d=NAME", tag)
+}
+
+// onceRevoked names the key, of the plan or the Tags, that may get a tag by the REVOKE flag, with or without a carry.
+func (n KeyNames) onceRevoked(tag uint16) string {
+	for _, plain := range []uint16{tag - dns.REVOKE, tag - dns.REVOKE - 1} {
+		if name, _ := n.OfTag(plain); name != "" && (n.Plan != nil || n.Tags[strconv.Itoa(int(plain))] != "") {
+			return name
+		}
+	}
+	return ""
 }
 
 // CheckCounts refuses a log in which a count may be the tag of a key. Without a plan, that is any that is signalled.

@@ -46,14 +46,23 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	}
 	im.notef("A signal does not show how a resolver updates. Unless that is known, it may follow RFC 5011 or be " +
 		"stuck, and it gets a verdict where both would agree.")
-	if len(leftOut) > 0 {
-		im.noteLeftOut(leftOut)
-	}
+	im.noteLeftOut(leftOut)
 	return im.finish()
 }
 
 func (im *inventoryImport) noteLeftOut(tags []uint16) {
-	im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.", listTags(tags))
+	var foreign []uint16
+	for _, tag := range tags {
+		if name := im.onceRevoked(tag); name != "" {
+			im.notef("Left out %d, which may be the tag of %s once revoked. A revoked key is no anchor.", tag, name)
+		} else {
+			foreign = append(foreign, tag)
+		}
+	}
+	if len(foreign) > 0 {
+		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
+			listTags(foreign))
+	}
 }
 
 // checkSetForSignals refuses what cannot be said of every source without hiding what each has signalled.

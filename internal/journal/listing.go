@@ -121,6 +121,17 @@ func (r Run) DecidedAt() string {
 	return " at " + ruling.Step
 }
 
+// Reservation is report.Warnings in a few words, to follow a go in a list. It is empty if there are none.
+func (r Run) Reservation() string {
+	switch {
+	case r.Watch.Departs():
+		return "but the root departs"
+	case r.Signals.Lags():
+		return "but signals lag"
+	}
+	return ""
+}
+
 // RecordsSuffix ends the name of a background run whose records somebody is about to read.
 const RecordsSuffix = "-records"
 

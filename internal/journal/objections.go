@@ -77,7 +77,6 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	for i := b.Saved; i < len(b.Phases); i++ {
 		all.add(objection{text: b.shortfall(i, b.Saved)})
 	}
-	isGo := b.IsGoFrom(b.Saved)
 	turned := b.turnedWith(c.Step.Helped)
 	all.addIf(len(turned) > 0, "an amendment turned "+strings.Join(turned, ", ")+" into a go")
 	if c.Format >= formatRoutine {
@@ -91,8 +90,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	all.add(c.Step.unlogged())
 	all.addIf(b.RivalTag, "a key has been given two tags, and nothing shows which is its own")
 	all.addIf(departures.Departs(), departures.String())
-	all.addIf(isGo && (b.Promised || b.PromisedInstalls), "the go rests on promises")
-	all.addIf(isGo && b.Guessed, "the go rests on what was assumed for want of input")
+	b.objectToBasis(&all, c.Format)
 	all.addIf(b.DroppedInDoubt, "an amendment dropped resolvers while the run rested on promises or assumptions")
 	all.addIf(b.Unassumed, "an amendment deleted an assumption without answering it")
 	all.addFound(c.Step.Found, false)
@@ -115,6 +113,23 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 		}
 	}
 	return all
+}
+
+// formatBasis objects to promises and assumptions also beside a worse decision, which they may have bettered too.
+const formatBasis = 8
+
+func (b *runRecord) objectToBasis(all *objections, format int) {
+	isGo, what := b.IsGoFrom(b.Saved), "the forecast"
+	if isGo {
+		what = "the go"
+	}
+	add := func(applies bool, basis string) {
+		if applies && (isGo || format >= formatBasis) {
+			all.add(objection{text: what + " rests on " + basis, subject: "the go rests on " + basis})
+		}
+	}
+	add(b.Promised || b.PromisedInstalls, "promises")
+	add(b.Guessed, "what was assumed for want of input")
 }
 
 func (all *objections) addFound(found Found, dated bool) {

@@ -817,6 +817,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [user-days-overflow](user-days-overflow.md) | `owners` gave a negative number of user-days |
 | [verify-skipped-report-text](verify-skipped-report-text.md) | `--verify --rehearse` passed an export whose reports were rewritten |
 | [very-slow-clock-made-a-drill](very-slow-clock-made-a-drill.md) | A very slow clock made a drill of a real step |
+| [views-disagreed-in-small-ways](views-disagreed-in-small-ways.md) | Views disagreed with the record in small ways |
 | [vouching-let-founders-fork](vouching-let-founders-fork.md) | Vouching let outgrown founders fork |
 | [wait-for-another-models-report](wait-for-another-models-report.md) | Commands waited for ever for a report of an earlier model |
 | [wait-gave-up-a-coordinator-it-could-not-ask](wait-gave-up-a-coordinator-it-could-not-ask.md) | A wait gave up a run whose coordinator it could not ask |

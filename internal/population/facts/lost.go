@@ -23,7 +23,7 @@ func (w *World) Lost(was, is Record) (losses []Loss) {
 	}
 	after := w.standing(nil, is)
 	for _, f := range w.standing(nil, was) {
-		if f.isRemark() || f.Turn == turnRegistered && !f.isDated() || !f.beyond(after) {
+		if f.isRemark() || f.Turn == turnRegistered && (!f.isDated() || f.isOnlyValue(after)) || !f.beyond(after) {
 			continue
 		}
 		var last time.Time
@@ -50,4 +50,11 @@ func (w *World) Lost(was, is Record) (losses []Loss) {
 		}
 	}
 	return losses
+}
+
+// isOnlyValue reports whether some facts give a setting this value and no other, which then holds on every date.
+func (f Fact) isOnlyValue(facts []Fact) bool {
+	same := func(g Fact) bool { return g.Field == f.Field && g.Value == f.Value }
+	other := func(g Fact) bool { return g.Field == f.Field && g.Value != f.Value }
+	return !f.isLook() && slices.ContainsFunc(facts, same) && !slices.ContainsFunc(facts, other)
 }

@@ -16,6 +16,8 @@ type account struct {
 	byTrouble [Broken + 1]Tally
 	behind    Tally
 	name      string
+	// doubtful holds the causes that some have only if they are their first candidate.
+	doubtful verdict.CauseSet
 }
 
 // A loss is some resolvers, the time that their users lose, and the part of it that is only at risk.
@@ -75,6 +77,9 @@ func (a *account) add(p *patient, trouble Trouble, lost loss) {
 }
 
 func (a *account) addToKind(p *patient, lost loss, repeated bool) {
+	if p.doubtful {
+		a.doubtful |= verdict.SetOf(p.cause)
+	}
 	magnitude := bits.Len64(uint64(p.secondsFailing))
 	for i := range a.kinds {
 		kind := &a.kinds[i]
@@ -141,6 +146,8 @@ func (a *account) meaning(cause verdict.Cause) string {
 		}
 	}
 	switch {
+	case a.doubtful.Has(cause):
+		return cause.Possibility() + " We do not know enough of some to rule out another cause."
 	case atRisk && fails:
 		return cause.Meaning() + " For those that are only at risk, that is not certain."
 	case atRisk:

@@ -73,6 +73,16 @@ type BackOut struct {
 	HoldWorstUsers int64 `json:"hold_worst_users"`
 }
 
+const sameSigners = "the signers have not changed yet"
+
+// Obstacle puts Impossible into a sentence.
+func (b *BackOut) Obstacle() string {
+	if b.Impossible == sameSigners {
+		return "There is nothing to back out of: " + sameSigners + "."
+	}
+	return "There is no way back: " + b.Impossible + "."
+}
+
 // BackOuts tries a back-out at each moment that the query asks for. It adds two runs for each, and
 // leaves the run as it is.
 func BackOuts(ctx context.Context, svc service.Service, run *records.Run, query BackOutQuery) ([]BackOut, error) {
@@ -240,7 +250,7 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 		}
 	}
 	if step.Sign == nil {
-		return step, "the signers have not changed yet"
+		return step, sameSigners
 	}
 	for _, key := range step.Sign {
 		for _, earlier := range p.Steps[:position] {

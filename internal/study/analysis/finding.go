@@ -82,6 +82,8 @@ type ailment struct {
 	phase uint8
 	// exposed is set if it trusts a stolen key at the end of the last, whatever its worst trouble.
 	exposed bool
+	// doubtful is set if it has candidates, of which a record has only the first one's cause.
+	doubtful bool
 }
 
 func (a *ailment) finding(run *records.Run, phases []*records.Phase, of records.Resolver) Finding {

@@ -147,6 +147,9 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 	if len(patients) == 0 {
 		return patients, nil
 	}
+	if r.Examples == All {
+		load = r.run.Job.Roster().Shard
+	}
 	shard, err := load(number)
 	var copies []patient
 	for i := 0; i < len(patients) && err == nil; i++ {
@@ -201,6 +204,11 @@ func (r *ranking) identify(p *patient, shard *population.Shard) {
 	p.users = shard.Users(p.position)
 	if p.trouble != Unknown { // Such a one is only counted.
 		p.owner = hashName(r.nameOf(p))
+	}
+	if r.Examples == All && p.fails() { // A list of them all, as for letters, is worth the drawing.
+		var drawn population.Resolver
+		shard.Draw(p.position, &drawn)
+		p.doubtful = drawn.HasCandidates()
 	}
 }
 

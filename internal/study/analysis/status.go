@@ -48,12 +48,24 @@ type Standing struct {
 
 	// largest is the one with the most users.
 	largest records.Resolver
+	// seenOn is when that one contradicted what was expected, and needs names the keys in question, if any.
+	seenOn time.Time
+	needs  []string
 	// troubled counts those that are in the ranking too.
 	troubled int64
 }
 
 // Example returns the id of one of those resolvers.
 func (s Standing) Example() string { return s.largest.ID }
+
+// SeenOn returns the day on which that one was Contradicted.
+func (s Standing) SeenOn() time.Time { return s.seenOn }
+
+// Needs names the signing keys that it may lack. It is empty if its trouble is another.
+func (s Standing) Needs() string { return strings.Join(s.needs, " and ") }
+
+// Troubled counts those of the resolvers that are in trouble.
+func (s Standing) Troubled() int64 { return s.troubled }
 
 func (s *Standing) include(other Standing) {
 	switch {
@@ -67,6 +79,7 @@ func (s *Standing) include(other Standing) {
 		}
 		if other.largest.Users > s.largest.Users {
 			s.largest = other.largest
+			s.seenOn, s.needs = other.seenOn, other.needs
 		}
 	}
 }
@@ -157,8 +170,9 @@ func (f *follower) inShard(number int) (standings, error) {
 		if promised {
 			s = f.standingOf(pledge, func(k int) *verdict.Record { return &lives.byPhase[k][i] })
 		}
-		if _, lacks := f.lacking[lives.first+i]; lacks {
-			s = Standing{Status: Contradicted}
+		if day, lacks := f.lacking[lives.first+i]; lacks {
+			second := day.Unix() - f.run.Job.Plan().Start.Unix()
+			s = f.contradicted(second, second, 0)
 		}
 		if s.Status != noStatus {
 			s.largest = f.run.Describe(shard, i)
@@ -188,13 +202,21 @@ func (f *follower) standingOf(p population.Pledge, record func(phase int) *verdi
 			switch r := record(k); {
 			case phase.End() <= p.SeenAt:
 			case r.FailingAtEnd || r.AtRisk():
-				return Standing{Status: Contradicted}
+				return f.contradicted(p.SeenAt, phase.End()-1, r.Trusts)
 			case r.Verdict == verdict.Unknown && k == len(f.phases)-1:
 				s.Status = Open // The observation has not settled it.
 			}
 		}
 	}
 	return s
+}
+
+// contradicted takes when a resolver was seen, and the keys that it is known to trust at the moment of its trouble.
+func (f *follower) contradicted(seenAt, at int64, trusts keyset.Keys) Standing {
+	p, t := f.run.Job.Plan(), f.run.Job.Timeline()
+	phase := t.PhaseAt(at)
+	needs := cmp.Or(t.Phases[phase].NextSigners, t.Named(p.States()[phase].Signers...))
+	return Standing{Status: Contradicted, seenOn: p.Time(seenAt), needs: t.Names(needs &^ trusts)}
 }
 
 func isOverdue(run *records.Run, promisedBy, now time.Time) bool {

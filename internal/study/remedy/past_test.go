@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -127,6 +128,18 @@ func TestADeadlineThatHasPassedIsSaidToHave(t *testing.T) {
 	o := result.option(Owners)
 	if by := o.Asks[0].By; result.Overdue(o, by.Add(day-1)) != "" || result.Overdue(o, by.Add(day)) == "" {
 		t.Errorf("the warning does not begin on the day after %s", by)
+	}
+}
+
+func TestASearchWhoseDaysHaveAllPassedBeginsAgainFromToday(t *testing.T) {
+	t.Parallel()
+	svc, run := switched(t, limited)
+	for today, overdue := range map[int64]bool{70: false, 200: true} { // The plan ends on day 120.
+		now := parse(limited).Time(today * input.Day).Add(time.Hour)
+		result := must.Have(Find(t.Context(), scratchOn(svc), run, Query{Now: now}))
+		if warning := result.Overdue(result.option(Owners), now); (warning != "") != overdue {
+			t.Errorf("on day %d: %s %s", today, summaries(result), warning)
+		}
 	}
 }
 

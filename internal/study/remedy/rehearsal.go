@@ -38,10 +38,11 @@ func (s *search) rehearseBy(
 		if err != nil || p.Limits == nil {
 			return r, err
 		}
+		r = sweep.Ahead(r, s.past) // First, so that its reason is the one that a report gives.
 		for i, phase := range r.Phases {
 			r.Phases[i].Limit = decidingLimit(phase)
 		}
-		return sweep.Ahead(r, s.past), nil
+		return r, nil
 	})
 	if err == nil {
 		s.bill.add(key, r)

@@ -14,6 +14,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -43,6 +45,8 @@ type Result struct {
 	report.Basis
 	// Amendments are the run's own that made a go easier to get. Every option rests on them too.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
+	// Warnings say what the run's saved findings hold against its forecast. No option answers them.
+	Warnings []string `json:"warnings,omitempty"`
 	// Past names a phase of a real rollover that is over and was not a go. No option can change it.
 	Past string `json:"past,omitempty"`
 	// Options are each a go in every phase. There are none for a run that is one already.
@@ -80,6 +84,8 @@ const (
 type Query struct {
 	// Letters asks for a letter to each owner that an option has mend its resolvers.
 	Letters bool
+	// Now, unless zero, is the time by the clock. If every option is Overdue by then, the search is made again from it.
+	Now time.Time
 	// Found, unless nil, is called whenever an option has joined the result. That may renumber the others.
 	Found func(*Result) error
 }
@@ -87,11 +93,35 @@ type Query struct {
 // Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.
 // If ctx ends once the run has been read, it returns what it has, together with the error.
 func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
+	result, err := findFrom(ctx, scratch, run, query, time.Time{})
+	inTime := func(o *Option) bool { return result.Overdue(o, query.Now) == "" }
+	if err != nil || len(result.Options) == 0 || slices.ContainsFunc(result.Options, inTime) {
+		return result, err
+	}
+	again, err := findFrom(ctx, scratch, run, query, run.Today(query.Now))
+	if again == nil || len(again.Options) == 0 {
+		result.Stopped = err != nil
+		return result, err
+	}
+	again.Rehearsals += result.Rehearsals
+	return again, err
+}
+
+// findFrom asks for nothing before a day, unless that is zero. It does not search if the plan has ended by then.
+func findFrom(
+	ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query, today time.Time,
+) (*Result, error) {
 	s, err := newSearch(ctx, scratch, run)
 	if s == nil {
 		return nil, err
 	}
 	defer s.ahead.end()
+	if today.After(s.plan.Time(s.plan.End)) {
+		return nil, err
+	}
+	if !today.IsZero() {
+		s.now = max(s.now, today.Unix()-s.plan.Start.Unix())
+	}
 	result := &Result{
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
 		Amendments: run.Amendments, Past: run.Trouble().Step, Options: []*Option{}, NotEnough: []Lever{},
@@ -99,6 +129,9 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	}
 	if len(run.Seeds) > 0 {
 		result.Seeds = run.AllSeeds()
+	}
+	if err == nil {
+		result.Warnings, err = warningsOf(ctx, scratch, run)
 	}
 	if err == nil && !s.base.isGo() {
 		err = s.findOptions(ctx, result, query)
@@ -113,6 +146,14 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 		s.stop(ctx, result)
 	}
 	return result, err
+}
+
+func warningsOf(ctx context.Context, scratch *sweep.Scratch, run journal.Run) ([]string, error) {
+	if run.Signals == nil && len(run.Watch) == 0 {
+		return nil, nil
+	}
+	shown, err := scratch.Service.Report(ctx, run.Name)
+	return report.Warnings(shown.Watch, shown.Signals), err
 }
 
 // stop gives the best try of a search that can read and rehearse no more.

@@ -128,6 +128,25 @@ func (z *sizer) find(ctx context.Context) (err error) {
 		return err
 	}
 	z.result.Rough, err = z.toTheLeast(ctx)
+	if err != nil {
+		return err
+	}
+	return z.dropHeadroom(ctx)
+}
+
+// dropHeadroom tries the capacity that drops nothing, in each lane that the search has left above it.
+func (z *shrinking) dropHeadroom(ctx context.Context) (err error) {
+	var ways []leeway
+	for l, floor := range z.floors {
+		if enough := needed(z.base.own, l); 0 < enough && enough < floor {
+			ways = append(ways, leeway{l, enough, enough})
+		}
+	}
+	if len(ways) > 0 {
+		z.left, z.stopAt = 1, math.MaxInt64 // The search may have ended for want of them.
+		z.frugal = false
+		_, err = z.tryPart(ctx, ways, 1)
+	}
 	return err
 }
 
@@ -226,9 +245,6 @@ func (s *search) harm(p *plan.Plan, r report.Report) Harm {
 	h := Harm{Decision: r.Decision, Reason: r.Reason, PlayedUntil: r.PlayedUntil}
 	h.Sites = s.bySite(func(l lane) int64 { return s.lowest(p, l) })
 	for _, phase := range r.Phases {
-		if phase.Stressed != nil && r.Decision == report.Go && phase.Reason() == r.Reason {
-			h.Reason = r.Reason + " That is on the worst draw that was tried, and a rehearsal's own has more room."
-		}
 		if phase.Limit != nil {
 			h.WorstUsers = max(h.WorstUsers, phase.Limit.WorstUsers)
 		}
@@ -280,7 +296,7 @@ func (z *Sizing) Outcome() string {
 }
 
 // Premises returns the sentences that belong beside its decisions.
-func (z *Sizing) Premises() []string { return slices.Concat(z.Scope, z.Basis.Premises()) }
+func (z *Sizing) Premises() []string { return slices.Concat(z.Scope, z.PremisesBeside(z.Reason)) }
 
 // Total sums the capacities of the sites.
 func (h Harm) Total() SiteCapacity {

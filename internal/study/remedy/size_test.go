@@ -185,3 +185,20 @@ func TestSizeLowersOneLaneAfterItHasRaisedAnother(t *testing.T) {
 		t.Errorf("it is %s with %d over TCP, where %d drop nothing", z.Decision, *z.Sites[0].TCP, *z.Needed[0].TCP)
 	}
 }
+
+func TestASearchThatIsCutShortAsksForNoMoreThanDropsNothing(t *testing.T) {
+	t.Parallel()
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	run := svc.Start(t, service.RehearseRequest{Run: "first"}, fewHours+"sites: [{name: a, udp_per_second: 9000}]",
+		groups(pushed))
+	s := must.Have(newSearch(t.Context(), scratchOn(svc), run))
+	defer s.ahead.end()
+	s.allowance = 1
+	z := &sizer{shrinking: s.newShrinking(s.base), result: new(Sizing)}
+	if err := z.find(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if least, enough := *z.result.Sites[0].UDP, needed(s.base.own, lane{}); least > enough {
+		t.Errorf("it asks for %d, where %d drops nothing", least, enough)
+	}
+}

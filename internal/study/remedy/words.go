@@ -21,6 +21,8 @@ var leverNames = map[Lever]string{
 func (r *Result) Outcome() string {
 	var text string
 	switch {
+	case r.Decision == report.Go && len(r.Warnings) > 0:
+		text = "As forecast it needs no remedy."
 	case r.Decision == report.Go:
 		text = "It needs no remedy."
 	case r.Stopped:
@@ -38,6 +40,9 @@ func (r *Result) Outcome() string {
 	}
 	if len(levers) > 0 {
 		text += " Not enough: " + strings.Join(levers, "; ") + "."
+	}
+	for _, warning := range r.Warnings {
+		text += " " + warning
 	}
 	if r.Past != "" {
 		text += fmt.Sprintf(" The phase %s was not a go, but it is over: only what lies ahead counts here.", r.Past)
@@ -64,11 +69,11 @@ func (o *Option) Outcome() string {
 	if o.Decision != report.Go {
 		return o.Reason
 	}
-	text := fmt.Sprintf("It is a go with a margin of %s, and with %d of %d other seeds.",
-		display.Plural(o.Margin, "user"), o.Goes, o.OtherSeeds)
+	margin := display.Plural(o.Margin, "user")
+	text := fmt.Sprintf("It is a go with a margin of %s, and with %d of %d other seeds.", margin, o.Goes, o.OtherSeeds)
 	if o.SeedsWithRoom > 0 {
 		text = fmt.Sprintf("It is a go with a margin of %s. On %d of %d other seeds there is room for as much "+
-			"overload, but theirs was not played.", display.Plural(o.Margin, "user"), o.SeedsWithRoom, otherSeeds)
+			"overload, but theirs was not played.", margin, o.SeedsWithRoom, otherSeeds)
 	}
 	if len(o.Asks) > 0 {
 		text += " That rests on promises, each kept on the last day allowed."

@@ -41,15 +41,11 @@ func newBase(p *plan.Plan, text []byte, resolvers *population.Population) (b *Ba
 
 // ReadBase reads a plan and a population, and checks them as they are.
 func ReadBase(planFile string, populationFiles []string) (*Base, error) {
-	p, err := plan.Read(planFile)
+	p, text, err := plan.ReadWithText(planFile)
 	if err != nil {
 		return nil, err
 	}
 	resolvers, err := population.ReadFor(p, populationFiles...)
-	if err != nil {
-		return nil, err
-	}
-	text, err := input.ReadFile(planFile, input.MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}
