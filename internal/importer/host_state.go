@@ -48,7 +48,8 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")
 	}
 	written := latest(saved, lastChange(&s.State))
-	im.dateState(row, written, doubts)
+	dated := s.rowDate(written, doubts)
+	im.date(row, dated)
 
 	isListed := (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r)
 	if isListed {
@@ -93,7 +94,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	if s.hasDrawnClock && len(s.pending)+len(looks) > 0 {
 		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
 	}
-	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, latest(written, im.Observed)), looks...))
+	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, dated), looks...))
 	// It may have learned more than it could write, and a stale state does not show that a new key is still in use.
 	isStale := reason != "" && !written.IsZero() && written.Before(im.Observed)
 	if isStale && (row.isReadOnly() || s.Plan == nil || !within(trusted, s.states[0].Signers)) {
@@ -109,15 +110,20 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	return reason, candidates
 }
 
-// dateState dates a row by its copy or its state's last write, but no later than the copy can have been made.
-func (im *inventoryImport) dateState(row *hostRow, written time.Time, doubts *[]string) {
-	im.date(row, latest(written, im.Observed))
-	if last := im.lastMomentOf(im.Observed); !last.IsZero() && written.After(last) {
-		im.date(row, last)
-		if written.Sub(last) > 24*time.Hour { // Less may be a time zone.
-			*doubts = append(*doubts, "its state is dated after its copy (correct --observed, or set its clock_offset)")
-		}
+// rowDate returns that of the copy or of the state's last write, but no later than the copy can have been made. Only a
+// state that would then be older than its keys keeps its own date, since --observed may be some hours too early.
+func (s *stateReading) rowDate(written time.Time, doubts *[]string) time.Time {
+	last := s.lastMomentOf(s.Observed)
+	switch {
+	case last.IsZero() || !written.After(last):
+		return latest(written, s.Observed)
+	case written.Sub(last) > 24*time.Hour: // Less may be a time zone.
+		*doubts = append(*doubts, "its state is dated after its copy (correct --observed, or set its clock_offset)")
+	case slices.ContainsFunc(s.Keys, func(key host.HeldKey) bool { return !key.Since.Before(last) }),
+		s.Plan != nil && !s.stateAt(last).SameZone(s.stateAt(written)):
+		return written
 	}
+	return last
 }
 
 func (row *hostRow) isReadOnly() bool {

@@ -369,6 +369,25 @@ func TestAStateMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
 	}
 }
 
+// --observed is rounded down, or is the day in another time zone. The switch is on day 60.
+func TestADateThatIsHoursTooEarlyHidesNoRepair(t *testing.T) {
+	p := rolloverPlan(t)
+	row := stateRow(t, unboundCopy(60.5, 60.5, 2, 0, 10), 59.75, "")
+	if row["observed_at"] != input.FormatDate(onDay(60.5)) {
+		t.Errorf("a state from after the switch: %v", row)
+	}
+	for made, observed := range map[float64]float64{75.4: 75.375, 76.25: 75.5} {
+		for _, files := range []string{
+			strings.Replace(unboundCopy(made, made, 2, 0, made), "1600000000", fmt.Sprint(onDay(made).Unix()), 1),
+			strings.Replace(bindCopy(made+1, made), "20200101000000", onDay(made).Format("20060102150405"), 1),
+		} {
+			if got := lastVerdict(t, p, "id\na", csvOf(stateRow(t, files, observed, ""))); got != "unknown" {
+				t.Errorf("made on day %.1f, it is %s after\n%s", made, got, files)
+			}
+		}
+	}
+}
+
 // It is copied before its next probe, so its row has the very second in which the state was made.
 func TestAStateThatIsCopiedOnTheDayOfItsMakingClearsNoEarlierTime(t *testing.T) {
 	p := rolloverPlan(t)

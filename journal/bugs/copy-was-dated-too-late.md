@@ -6,8 +6,8 @@
 
 **Cause.** A row took the latest of `--observed` and its state's own times.
 
-**Fix.** A row is dated no later than `--observed` can mean. A state that is over a day ahead of that is opaque, since either date may be wrong. Less may be a time zone, and at first such a state still redated its row, which a second tester found. A state that may be stuck and has a new key gets a candidate that was seen at its last write, as a read-only one did already. The gate goes by the earliest candidate. A state without a new key gets none, so that it still `fails` after the switch.
+**Fix.** A row is dated no later than `--observed` can mean. A state that is over a day ahead of that is opaque, since either date may be wrong. Less may be a time zone, and at first such a state still redated its row, which a second tester found. Holding every row to `--observed` then put a copy before the making of its own state, so that a repair after the switch validated. So a state keeps its date if its keys or the root's changed in between. A state that may be stuck and has a new key gets a candidate that was seen at its last write, as a read-only one did already. The gate goes by the earliest candidate. A state without a new key gets none, so that it still `fails` after the switch.
 
-**Test.** `TestAStateIsNoNewerThanItsCopyOrItsLastWrite`.
+**Test.** `TestAStateIsNoNewerThanItsCopyOrItsLastWrite` and `TestADateThatIsHoursTooEarlyHidesNoRepair`.
 
-**Cost.** An `--observed` that is over a day too early was silently corrected, and now gives a note and `unknown`.
+**Cost.** An `--observed` that is over a day too early was silently corrected, and now gives a note and `unknown`. A fast clock can still carry a copy into the next day, if a key changed within that error.

@@ -10,4 +10,4 @@
 
 **Test.** `TestOneOfTheSitesOfASourceLiftsNoJump`, seen to fail before.
 
-**Cost.** Those places must be captured in the same hour.
+**Cost.** Those places must be captured at the same time. Sites that are sampled in turn never lift the jump of a source that asked at several.
