@@ -123,6 +123,7 @@ func (a *app) serveTogether() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				configs[i].Together = len(names) == len(roles)
 			}
 			group, ctx := errgroup.WithContext(cmd.Context())
 			group.Go(func() error { return node.Run(ctx, configs[0]) })

@@ -34,6 +34,9 @@ func (m Memory) Exceeds(outgrown Memory) bool {
 // more names what would exceed it.
 func (m Memory) more() string {
 	switch {
+	case m.Coordinator > 0 && m.Worker > 0:
+		return fmt.Sprintf("a worker with over %d MiB, or else a coordinator with over %d MiB",
+			m.Worker>>20, m.Coordinator>>20)
 	case m.Coordinator > 0:
 		return fmt.Sprintf("a coordinator with over %d MiB", m.Coordinator>>20)
 	case m.Workers > m.Worker:

@@ -20,6 +20,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-large-set-was-no-break](a-large-set-was-no-break.md) | Two kinds of break could not put off a sighting |
 | [a-late-cue-cast-a-lost-troupe](a-late-cue-cast-a-lost-troupe.md) | A late copy of a cue could bring a lost troupe back, without the cues since |
 | [a-layout-forgot-the-one-before](a-layout-forgot-the-one-before.md) | The rules forgot the sites as they were before a change |
+| [a-leader-took-the-blame-for-its-own-worker](a-leader-took-the-blame-for-its-own-worker.md) | A leader took the blame for its own worker |
 | [a-lenient-caches-home-decided](a-lenient-caches-home-decided.md) | A client validated by the home of a cache that takes an expired set |
 | [a-look-before-the-cast-went-wrong](a-look-before-the-cast-went-wrong.md) | The look before a cast ignored open connections, and could repeat for ever |
 | [a-play-begun-again-passed-for-heard](a-play-begun-again-passed-for-heard.md) | A play that was begun again could pass for one that had been heard |
@@ -370,6 +371,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
 | [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
 | [lotteries-outgrew-a-worker](lotteries-outgrew-a-worker.md) | Lotteries side by side outgrew a worker |
+| [parted-coordinators-resumed-a-run-for-ever](parted-coordinators-resumed-a-run-for-ever.md) | Parted coordinators resumed a run for ever |
 | [runs-stopped-beside-enough-memory](runs-stopped-beside-enough-memory.md) | Runs stopped although the cluster had the memory |
 | [saved-jumps-were-lost](saved-jumps-were-lost.md) | Saved jumps were lost without news of their sources |
 | [shared-address-lifted-a-lag](shared-address-lifted-a-lag.md) | One program's signal lifted the lag of another at its address |

@@ -75,10 +75,10 @@ func (c *Coordinator) candidates(p *ledPlay, theft theft) []candidate {
 	for _, podium := range c.livePodiums {
 		onTheWay[podium.Name] = podium.Stolen
 	}
-	all := make([]candidate, 0, len(c.lastUp))
+	all, least := make([]candidate, 0, len(c.lastUp)), c.leastMemory(p.order.Claim.Run)
 	for m, node := range c.liveWorkers {
 		w := candidate{Node: node, engagements: engaged[node.Instance], home: node.Coordinator, plays: node.Plays}
-		if m.isStranded() || w.ruledOut || w.isFull(p) {
+		if m.isStranded() || w.ruledOut || w.isFull(p) || !w.hired && w.Memory < least {
 			continue
 		}
 		engaged[w.Instance] = engagements{ruledOut: true}

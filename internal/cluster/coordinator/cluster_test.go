@@ -44,6 +44,8 @@ type cluster struct {
 	deadline *time.Timer
 	// guard, unless nil, is that of the coordinators that are started from now on.
 	guard *memory.Guard
+	// together tells them that a worker shares their process.
+	together bool
 	// threads and log are theirs too.
 	threads int
 	log     func(node string) *slog.Logger
@@ -137,7 +139,7 @@ func (c *cluster) startCoordinator(name string) {
 		log = c.log(name)
 	}
 	n.Coordinator = must(coordinator.New(coordinator.Config{
-		Threads: c.threads, Log: log, Stolen: func() float64 { return c.stolen[name] },
+		Threads: c.threads, Log: log, Stolen: func() float64 { return c.stolen[name] }, Together: c.together,
 		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics, Memory: c.guard,
 		Peers: slices.DeleteFunc(slices.Clone(c.names), func(peer string) bool { return peer == name }),
 		Dial:  c.dialer((*coordinator.Coordinator).ServePeer),

@@ -53,6 +53,8 @@ type Config struct {
 	Memory *memory.Guard
 	// Embedded is set inside an operator's command. It leaves the runs alone for which nobody is waiting.
 	Embedded bool
+	// Together is set if a worker runs in this process, and within its budget.
+	Together bool
 }
 
 // Coordinator is safe for concurrent use.

@@ -50,10 +50,11 @@ func (c *Coordinator) withAllMemory(ctx context.Context, run string, led *ledRun
 // workers that were there from its beginning to its end.
 func (c *Coordinator) outgrown(err error, before budgets) journal.Memory {
 	workers, theirs := errors.AsType[workersError](err)
+	own := !theirs && errors.Is(err, memory.ErrTooLarge)
 	switch {
-	case !theirs && errors.Is(err, memory.ErrTooLarge):
+	case own && !c.config.Together:
 		return journal.Memory{Coordinator: c.node.Memory}
-	case !theirs || errors.Is(err, dispatch.ErrConflict):
+	case !own && !theirs, errors.Is(err, dispatch.ErrConflict):
 		return journal.Memory{}
 	}
 	stayed := c.budgets(0)
@@ -63,7 +64,22 @@ func (c *Coordinator) outgrown(err error, before budgets) journal.Memory {
 	if !workers.play && dispatch.LacksMemory(err) {
 		had.Workers = 0
 	}
+	if own { // The guard cannot tell whether that was the leader's memory or its worker's.
+		had.Coordinator = c.node.Memory
+	}
 	return had
+}
+
+// leastMemory keeps a cramped run from the worker in this process while there is a larger one. The lock is held.
+func (c *Coordinator) leastMemory(run string) int64 {
+	if led := c.leading[run]; c.config.Together && led != nil && led.cramped.Load() {
+		for m, worker := range c.liveWorkers {
+			if !m.isStranded() && worker.Memory > c.node.Memory {
+				return c.node.Memory + 1
+			}
+		}
+	}
+	return 0
 }
 
 // awaitMore reports whether the workers have more memory than some, or come to while those who are away may return.

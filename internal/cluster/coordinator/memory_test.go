@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -166,6 +167,42 @@ func TestARunThatFitsNoWorkerStopsUntilALargerOneJoins(t *testing.T) {
 			}
 			c.startSized("large", 2<<30, inNothing)
 			c.until("the reports", func() bool { return c.run("storm").Complete() })
+		})
+	}
+}
+
+// The ballast is what the worker in the leader's process takes for its work. The guard blames both.
+func TestARunThatOutgrowsTheLeadersOwnWorkerGoesOnWhenALargerOneJoins(t *testing.T) {
+	const room = 128 << 20
+	p, pop := echoingStorm.Load(t)
+	for name, outgrows := range outgrowing {
+		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+			t.Cleanup(func() { time.Sleep(time.Second) }) // for the guard's last look
+			c.node(first).stop()
+			c.guard, c.together = guardWithRoomFor(room), true
+			c.stolen = map[string]float64{"large": 0.5} // It is the last choice.
+			c.startCoordinator(first)
+			var ballast atomic.Pointer[[]byte]
+			c.startWorkerBy("own", worker.Config{Name: "own"}, c.through(func(m link.Message) bool {
+				if m.Release != nil {
+					ballast.Store(nil)
+				} else if outgrows(m) && ballast.Load() == nil {
+					ballast.Store(new(make([]byte, room*5/4)))
+					runtime.GC()
+				}
+				return !outgrows(m)
+			}))
+			c.submit("storm", p, pop, 1)
+			c.until("the halt", func() bool { return !c.run("storm").Pending() })
+			if why := c.run("storm").Stopped(); why == nil || !strings.Contains(why.Error(), "a worker with over") {
+				t.Fatalf("its %s have stopped it: %v", name, why)
+			}
+			c.startSized("large", memory.Budget()+1, inNothing)
+			c.until("the resumption", func() bool { return c.run("storm").Halted == "" })
+			c.until("the end", func() bool { return !c.run("storm").Pending() })
+			if run := c.run("storm"); !run.Complete() {
+				t.Errorf("its %s have stopped it again: %s", name, run.Halted)
+			}
 		})
 	}
 }

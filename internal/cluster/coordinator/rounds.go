@@ -75,6 +75,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(),
 			PerThread: round.order.PerThread, Whole: w.order.Whole != nil, Urgent: urgent, Aside: round.order.Aside,
+			LeastMemory: c.leastMemory(w.order.Claim.Run),
 		})
 		c.rounds[id], c.idle = round, 0
 	})

@@ -153,8 +153,9 @@ func (c *Coordinator) adopt(p *ledPlay) bool {
 			return true
 		}
 	}
+	least := c.leastMemory(p.order.Claim.Run)
 	for _, last := range c.lastUp {
-		if slices.Contains(last.node.Conducts, p.key) && time.Since(last.at) < lately &&
+		if slices.Contains(last.node.Conducts, p.key) && time.Since(last.at) < lately && last.node.Memory >= least &&
 			!slices.Contains(p.deposed, last.node.Instance) {
 			p.conductor, p.crew = last.node.Instance, []string{last.node.Instance}
 			return true

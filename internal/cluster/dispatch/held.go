@@ -68,7 +68,7 @@ func (p *Pool[R]) Regrouping() bool {
 // heldShares lists what the trusted members hold of a piece, in order.
 func (p *Pool[R]) heldShares(pc *piece[R]) (shares []share) {
 	for _, m := range p.members {
-		if !p.trusted(m) || pc.round.Local && m.relay || pc.round.failed[m] {
+		if !p.trusted(m) || pc.round.Local && m.relay || pc.round.failed[m] || m.memory < pc.round.LeastMemory {
 			continue
 		}
 		for _, held := range m.held[pc.round.Task] {

@@ -24,7 +24,7 @@ func (p *Pool[R]) SetMemory(id MemberID, bytes int64) { p.byID[id].memory = byte
 
 // outgrow notes that a member has too little memory for a round, and reports whether another has more.
 func (p *Pool[R]) outgrow(r *round[R], small *member) bool {
-	r.leastMemory = max(r.leastMemory, small.memory+1)
+	r.LeastMemory = max(r.LeastMemory, small.memory+1)
 	return slices.ContainsFunc(p.eligible(r.Local), func(m *member) bool { return m.memory > small.memory })
 }
 
@@ -34,5 +34,5 @@ func (r *round[R]) roomy(members []*member) []*member {
 	for _, m := range members {
 		most = max(most, m.memory)
 	}
-	return filter(members, func(m *member) bool { return m.memory >= min(r.leastMemory, most) })
+	return filter(members, func(m *member) bool { return m.memory >= min(r.LeastMemory, most) })
 }

@@ -273,7 +273,7 @@ func (p *Pool[R]) idle(r *round[R], local bool) []*member {
 }
 
 func (p *Pool[R]) suits(m *member, r *round[R]) bool {
-	return p.trusted(m) && !r.failed[m] && m.memory >= r.leastMemory && m.threadsFor(&r.Round) > 0
+	return p.trusted(m) && !r.failed[m] && m.memory >= r.LeastMemory && m.threadsFor(&r.Round) > 0
 }
 
 func (p *Pool[R]) trusted(m *member) bool { return p.live(m) && m.shunned <= p.now }

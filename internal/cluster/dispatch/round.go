@@ -49,6 +49,8 @@ type Round struct {
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool
+	// LeastMemory keeps it from members with less, unless there are no others. It rises above any who runs out.
+	LeastMemory int64
 }
 
 type round[R any] struct {
@@ -67,8 +69,6 @@ type round[R any] struct {
 	doubles  []double[R]
 	// failed holds the members who reported an error. The task may be to blame, so other rounds still use them.
 	failed map[*member]bool
-	// leastMemory is more than that of any member who has run out.
-	leastMemory int64
 }
 
 type share struct {

@@ -101,6 +101,8 @@ type Machine struct {
 	awaited, asked map[string]int
 	// opened holds the sweeps that have finished a run since nothing was pending.
 	opened map[string]bool
+	// tried holds the memory with which each family has last failed here.
+	tried map[family]journal.Memory
 	// isolated is the last tick in which it was cut off. Until listensUntil it then waits to hear from its peers.
 	isolated, listensUntil int
 
@@ -113,6 +115,7 @@ func New(name, model string, peers int) *Machine {
 	return &Machine{
 		name: name, model: model, peerCount: peers, now: 1,
 		byName: map[string]*run{}, awaited: map[string]int{}, asked: map[string]int{}, opened: map[string]bool{},
+		tried: map[family]journal.Memory{},
 	}
 }
 
@@ -233,6 +236,7 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 		r.alarm = err.Error()
 	case lacksMemory:
 		r.halt, r.had = err.Error(), outgrown.Had
+		m.tried[r.family()] = outgrown.Had
 	case fault.KindOf(err) == fault.Unavailable: // It is not the run's fault.
 		m.backOff(r)
 	default:
@@ -295,6 +299,7 @@ func (m *Machine) decide() {
 	})
 	if len(m.runs) == 0 {
 		clear(m.opened)
+		clear(m.tried)
 	}
 	m.recall(&busy)
 	m.use = m.ownUse(&busy)

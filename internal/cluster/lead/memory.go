@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -51,7 +52,16 @@ func (m *Machine) leastToLead(r *run) int64 {
 	return outgrown + 1
 }
 
+// A family is a run and its further seeds, which stop and go on together, with their present plan and population.
+type family struct{ run, plan, population string }
+
+func (r *run) family() family { return family{cmp.Or(r.SeedOf, r.Name), r.Plan, r.Population} }
+
 // mayResume reports whether a run awaits memory that this coordinator can give it. If several can, one claim wins.
+// It must also have more than when it last failed itself, or two that are cut apart would take turns for ever.
 func (m *Machine) mayResume(r *run, able bool) bool {
-	return able && r.Model == m.model && r.AwaitsMemory() && m.memory.Exceeds(r.Outgrown)
+	if !able || r.Model != m.model || !r.AwaitsMemory() {
+		return false
+	}
+	return m.memory.Exceeds(r.Outgrown) && m.memory.Exceeds(cmp.Or(m.tried[r.family()], r.Outgrown))
 }

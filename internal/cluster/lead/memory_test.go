@@ -81,3 +81,31 @@ func TestALargerCoordinatorTakesOverARunThatHasOutgrownItsLeader(t *testing.T) {
 		w.finish("run", 50, 2)
 	}
 }
+
+func TestCoordinatorsThatAreCutApartEachTryAHopelessRunOnce(t *testing.T) {
+	w := newWorld(t, 2)
+	w.register("run", false)
+	w.wait(5)
+	small := w.leader("run")
+	w.split = true
+	w.setMemory(journal.Memory{Worker: 64, Workers: 64, Coordinator: 1024})
+	small.SetMemory(journal.Memory{Worker: 1024, Workers: 1024, Coordinator: 64})
+	small.peers = nil
+	small.computing = nil
+	small.Computed("run", nil, OutgrownError{errors.New("it does not fit"), journal.Memory{Coordinator: 64}})
+	w.wait(5)
+	if run := w.run("run"); !run.Pending() || w.leader("run") == small {
+		t.Fatalf("the larger coordinator has not resumed %+v", run)
+	}
+	w.outgrow("run", journal.Memory{Worker: 64})
+	w.wait(100)
+	if run := w.run("run"); !run.AwaitsMemory() {
+		t.Fatalf("it is tried again where it has failed: %+v", run)
+	}
+	w.split = false
+	w.leader("run").SetMemory(journal.Memory{Worker: 1024, Workers: 1088, Coordinator: 1024})
+	w.wait(100)
+	if run := w.run("run"); !run.Complete() {
+		t.Errorf("the run is %+v", run)
+	}
+}

@@ -192,7 +192,8 @@ func (h *host) start(layout config.Layout) error {
 		if err != nil {
 			return err
 		}
-		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log, Embedded: true}
+		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log}
+		cfg.Embedded, cfg.Together = true, true
 		cfg.NoteSigner = h.home.NoteSigner
 		if peer != worker {
 			cfg.Listener = h.lease.Listener(peer.Name)

@@ -48,7 +48,7 @@ func newCoordinator(f *frame) (part, error) {
 	journal.Follow(f.Directory().Voters)
 	c, err := coordinator.New(coordinator.Config{
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
-		Journal: journal, Threads: runtime.GOMAXPROCS(0), Stolen: f.stolen(),
+		Journal: journal, Threads: runtime.GOMAXPROCS(0), Stolen: f.stolen(), Together: f.Together,
 		Peers: peers(),
 		Dial:  dialCoordinator(&f.revoked, jury, peerPath),
 	})

@@ -60,6 +60,8 @@ type Config struct {
 	Resting int64
 	// Embedded is set for the nodes inside a command, which compute only what a command is waiting for.
 	Embedded bool
+	// Together is set for nodes that share their process with a worker.
+	Together bool
 	// NoteSigner, if set, puts on record the key of a replica that has it only in memory, once that signs a record.
 	NoteSigner func(key string) error
 	// Local is set for the nodes of `up`. As with embedded ones, their layout is the authority's own, and never old.
