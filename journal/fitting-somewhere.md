@@ -54,4 +54,4 @@ Random plays of 3,000 to 40,000 resolvers and up to 60 sites ran on one to four 
 | An early seal skips a thin margin | Not by the code: early and late seals both come from `conclude`. |
 | `World` knows more of the future | Those fields are [gone](foresight.md). |
 | `harmBelow` ignores `--threads` | True by the code, as for other uses of `parallel.Each`. It was not measured. |
-| `delete` leaves what an amendment superseded | True by the code. The disk budgets bound it. |
+| `delete` leaves what an amendment superseded | [True](bugs/delete-left-superseded-blocks.md). |

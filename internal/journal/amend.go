@@ -137,6 +137,7 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 		b.Alarm = ""
 	}
 	b.adopt(c.At, outline)
+	b.noteFormerKeys(c, before.Phases)
 	b.Origin.Past = min(b.Origin.Past, b.Saved) // The steps after those may no longer be the ones that were performed.
 	b.revise(c)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)

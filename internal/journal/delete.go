@@ -231,14 +231,40 @@ func (l *Ledger) Populations(names []string) (theirs, others []string) {
 	return slices.Sorted(maps.Keys(needsOf(named).populations)), slices.Sorted(maps.Keys(needsOf(rest).populations))
 }
 
-// OwnKeys returns the keys of some runs' phases that no other run can use.
+// formatFormerKeys keeps the keys of superseded phases for a deletion.
+const formatFormerKeys = 8
+
+// noteFormerKeys takes the phases that the run had before its inputs changed. A real rollover is never deleted.
+func (b *runRecord) noteFormerKeys(c Command, before []Phase) {
+	if c.Format < formatFormerKeys || b.Actual {
+		return
+	}
+	for i, phase := range before {
+		if i >= len(b.Phases) || b.Phases[i].Key != phase.Key {
+			b.FormerKeys = append(b.FormerKeys, phase.Key)
+		}
+	}
+}
+
+// keysOf returns those of a run's phases, superseded or not.
+func (l *Ledger) keysOf(name string) (keys []string) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b := l.peek(name)
+	if b == nil {
+		return nil
+	}
+	for _, phase := range b.Phases {
+		keys = append(keys, phase.Key)
+	}
+	return append(keys, b.FormerKeys...)
+}
+
+// OwnKeys returns the keys that some runs have or had, and that no other run can use.
 func (l *Ledger) OwnKeys(runs []*Summary) []string {
 	var names, keys []string
-	for _, run := range l.readAhead(runs) {
-		names = append(names, run.Name)
-		for _, phase := range run.Phases {
-			keys = append(keys, phase.Key)
-		}
+	for _, run := range runs {
+		names, keys = append(names, run.Name), append(keys, l.keysOf(run.Name)...)
 	}
 	l.mu.RLock()
 	_, rest := l.split(names)

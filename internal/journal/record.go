@@ -16,6 +16,8 @@ type runRecord struct {
 	Driver string `json:"driver"`
 	// Shared is the number of steps that a branch took from its parent.
 	Shared int `json:"shared,omitempty"`
+	// FormerKeys are those of a rehearsal's superseded phases, under which nodes may still hold something.
+	FormerKeys []string `json:"former_keys,omitempty"`
 	losses
 	sealState
 	takeBacks

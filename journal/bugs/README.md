@@ -151,6 +151,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [dead-site-spared-bad-data](dead-site-spared-bad-data.md) | A site that was out spared resolvers bad data |
 | [deciding-promise-shows-no-turn](deciding-promise-shows-no-turn.md) | `sensitivity` showed no turn for a promise that decided the run |
 | [default-had-no-date](default-had-no-date.md) | A default had no date |
+| [delete-left-superseded-blocks](delete-left-superseded-blocks.md) | `delete` left the blocks of superseded phases |
 | [deleted-runs-report-had-seed-0](deleted-runs-report-had-seed-0.md) | The report of a run that was deleted before its write was answered named seed 0 |
 | [deletion-looks-like-lost-blob](deletion-looks-like-lost-blob.md) | A deletion during a backup looked like a lost inventory |
 | [deletion-refuses-others-signals](deletion-refuses-others-signals.md) | Deleting a run refuses another run's signals |

@@ -395,6 +395,9 @@ func TestDeleteRemovesTheCopiesToo(t *testing.T) {
 		}
 		c.submitExample()
 		c.finish("run")
+		longer := must(json.Marshal(parsePlan(t, strings.Replace(servicetest.Plan, "120d", "130d", 1))))(t)
+		must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Plan: longer}))(t) // It supersedes a phase.
+		c.finish("run")
 		before := copies()
 		must(c.service.Delete(c.ctx, service.RunRequest{Run: "run"}))(t)
 		if after := copies(); before == 0 || after > 0 {
