@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -70,7 +71,12 @@ func TestATroupeWithASpareIsNotCastAgain(t *testing.T) {
 					}
 				}
 				seats := seating{byID: map[uint64]link.Seat{}}
-				c.overhear = seats.note
+				c.overhear = func(call *link.Call) {
+					seats.note(call)
+					if call.Cue != nil && call.Cue.Worker == "watched" {
+						time.Sleep(time.Millisecond) // Both copies then get each cue, and a death is seen before any answer.
+					}
+				}
 				workers := c.startCrew(30, wire)
 				c.submit("storm", p, pop, 1)
 				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
