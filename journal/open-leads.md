@@ -106,3 +106,4 @@ It has about 180,500 lines, and should have under 175,000. A search for unreacha
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
 - The start-up rule's model has been searched to its end only for three replicas.
+- A client's story does not say that its cache's signals lacked a key. A branch of a seed's run is judged as if its real rollover had no past. On any seed but the first, `owners` of a partial rehearsal also counts a forecast of the later phases.

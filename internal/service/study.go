@@ -72,6 +72,13 @@ func Scope(ctx context.Context, s Service, origin journal.Origin, seeds []uint64
 		}
 		sentences = append(sentences, now.ScreenScope()...)
 		seen[origin.Run], origin = true, now.MadeFrom()
+		if now.SeedOf != "" { // It follows that run, and so never lags behind it.
+			whole, err := Bearer(ctx, s, journal.Origin{Run: now.SeedOf})
+			if err != nil {
+				return nil, err
+			}
+			origin = whole.AsOrigin()
+		}
 	}
 	return sentences, nil
 }
