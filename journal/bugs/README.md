@@ -373,6 +373,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
 | [lotteries-outgrew-a-worker](lotteries-outgrew-a-worker.md) | Lotteries side by side outgrew a worker |
 | [parted-coordinators-resumed-a-run-for-ever](parted-coordinators-resumed-a-run-for-ever.md) | Parted coordinators resumed a run for ever |
+| [one-slow-write-refused-a-change](one-slow-write-refused-a-change.md) | One slow write refused a change |
 | [runs-stopped-beside-enough-memory](runs-stopped-beside-enough-memory.md) | Runs stopped although the cluster had the memory |
 | [saved-jumps-were-lost](saved-jumps-were-lost.md) | Saved jumps were lost without news of their sources |
 | [shared-address-lifted-a-lag](shared-address-lifted-a-lag.md) | One program's signal lifted the lag of another at its address |

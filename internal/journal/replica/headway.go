@@ -24,7 +24,7 @@ const (
 	abstainTicks = 4 * electionTicks
 	// liveTicks is how lately a voter must have answered its leader, to be counted on.
 	liveTicks = loyaltyTicks
-	// saveTicks is how long it may take to save an entry.
+	// saveTicks is how much longer than a majority it may take to save an entry.
 	saveTicks = quorumCheckTicks
 )
 
@@ -41,8 +41,8 @@ type headway struct {
 // standing is how well a peer has kept up with this replica as its leader.
 type standing struct {
 	answered int    // the tick of its last reply
-	owes     uint64 // the last entry, as of tick since
-	since    int
+	owes     uint64 // the leader's last entry when it last held all that it owed
+	since    int    // the last tick at which that was not committed
 	held     uint64 // the most that it has acknowledged during this watch
 	fetched  string // the last page that it asked for
 	page     int    // the size of that
@@ -60,6 +60,8 @@ func (c *Core) watchHeadway() {
 	for _, p := range c.peers {
 		if p.withheld.acked >= p.standing.owes || h.term != state.GetTerm() {
 			p.standing.owes, p.standing.since = c.store.lastIndex(), c.ticks
+		} else if state.GetCommit() < p.standing.owes {
+			p.standing.since = c.ticks
 		}
 	}
 	met := h.term == state.GetTerm() && state.GetCommit() >= h.target

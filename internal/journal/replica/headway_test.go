@@ -152,3 +152,19 @@ func TestAChangeDoesNotCountOnALeaderWhoseDiskHangs(t *testing.T) {
 		s.save("C", "step", "ABC")
 	}
 }
+
+func TestAChangeCountsOnReplicasThatAreAsSlowAsTheMajority(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.actors["B"].hung, s.actors["C"].hung = true, true
+	s.propose("A", "roll call", "ABC")
+	s.pass(50, "ABC", "ABC")
+	s.actors["B"].resume(t)
+	s.deliver("ABC")
+	a := s.change("A", replica.Change{Spare: []string{"A"}, RollCall: s.actors["A"].Status().Applied}, "ABC")
+	s.pass(5, "ABC", "ABC")
+	s.actors["C"].resume(t)
+	s.run("ABC")
+	if !a.ok {
+		t.Errorf("after one slow write, the change gave %v", a.err)
+	}
+}
