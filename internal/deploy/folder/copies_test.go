@@ -84,26 +84,31 @@ const whole = 4
 
 // send lets so many messages through, of which each write takes two: itself, and its answer.
 func (c *copies) send(home *folder.Folder, revoke journal.ShutOut, messages int) error {
-	before := c.saved()
+	before, saved := c.saved(), false
 	err := home.Revoking(revoke, func(write journal.ShutOut) error {
 		var outcome journal.Outcome
 		messages -= 2
 		if messages >= -1 {
 			command := journal.Command{ShutOut: &write, Format: journal.CommandFormat}
 			outcome, _ = c.ledger.Apply(must.Have(json.Marshal(command))).(journal.Outcome)
+			saved = outcome.Err == nil && slices.Equal(write.Keys, revoke.Keys)
 		}
 		if messages < 0 {
 			return context.Canceled
 		}
 		return outcome.Err
 	})
+	if err != nil && !errors.Is(err, context.Canceled) && revoke.Needed == 0 {
+		c.Fatalf("%s need not be spared, but its revocation gave %v", revoke.Member, err)
+	}
 	if err == nil {
 		must.Have(0, home.MarkRevoked(revoke.Member, c.saved()))
 	}
 	for peer, holders := range c.held {
 		for _, holder := range holders {
 			falls, fell := holder.FallsWith(c.saved()), holder.FallsWith(before)
-			if peer.Name == revoke.Member && err == nil && !falls || peer.Name != revoke.Member && falls != fell {
+			if peer.Name == revoke.Member && (saved || err == nil) && !falls ||
+				peer.Name != revoke.Member && falls != fell {
 				c.Fatalf("after %s is revoked, %s is shut out: %t", revoke.Member, holder.Generation, falls)
 			}
 		}
