@@ -114,13 +114,7 @@ func withMembers(ctx context.Context, home *folder.Folder, use func(context.Cont
 		}
 		m := members{Client: client, home: home, revoked: journal.KeysOf(all)}
 		roster, err := client.Roster(ctx)
-		m.astray = cmp.Or(err, home.CheckEra(roster))
-		if m.astray != nil {
-			return use(ctx, m)
-		}
-		if _, err := m.adopt(roster, nil); err != nil {
-			return err
-		}
+		_, m.astray = m.adopt(roster, cmp.Or(err, home.CheckEra(roster)))
 		return use(ctx, m)
 	})
 }

@@ -21,7 +21,7 @@
 | A replica is revoked for two generations | If the cut-short revocation was not saved, its new key is one ahead of the journal. An older copy would exit 0 and leave that key valid. |
 | One write for each | With one for both, the folder would have to issue two ahead, and so on for any number. |
 | Others get no key until the repeat | The journal does not need them, and their old key may still work. |
-| A folder that has missed a recovery still revokes people | Refusing everything was simpler, but would leave a lost laptop's key valid. At first a failed read of the roster stopped that too, so nobody could be revoked in a cluster of 2ef3e40e. |
+| A folder that has missed a recovery still revokes people | Refusing everything was simpler, but would leave a lost laptop's key valid. At first a failed read of the roster stopped that too, so nobody could be revoked in a cluster of 2ef3e40e. So did another member's damaged file, as a tester showed (`TestAFolderThatCannotFollowTheRosterStillRevokesPeople`). |
 
 **Tests.** `TestCopiesOfTheFolderAgreeWithTheJournalWhateverIsCutShort` draws backups, new keys, rival revocations and lost messages, against the real ledger. Of six planted bugs it caught three. `TestAnOldCopyRevokesTheKeysThatFollowedRevocationsWhichWereCutShort` and `TestRivalRevocationsCountOnNoKeyThatOnlyOneCopyKnows` catch the others.
 

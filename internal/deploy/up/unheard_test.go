@@ -98,6 +98,20 @@ func TestNoRotationBeginsBeforeTheFolderHasHeardOfARemoval(t *testing.T) {
 	start(t, "cluster", "rotate", dir).expect(t, 0)
 }
 
+func TestAFolderThatCannotFollowTheRosterStillRevokesPeople(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startUp(t, dir, "--replicas=3", "--coordinators=1").healthy(t)
+	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
+	start(t, "cluster", "issue", dir, "bob", "--role=viewer").expect(t, 0)
+	alice := copyMember(t, dir, "alice")
+	must.Have(0, os.WriteFile(filepath.Join(dir, "members", "bob", "cluster.json"), []byte("{"), 0o600))
+	expectMessage(t, 4, "could not follow", "cluster", "add", dir, "coordinator")
+	expectMessage(t, 4, "could not follow", "cluster", "revoke", dir, "replica-1")
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	expectRevoked(t, alice)
+}
+
 func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
 	t.Parallel()
 	dir, backup := t.TempDir(), t.TempDir()
