@@ -20,6 +20,7 @@
 |---|---|
 | A replica is revoked for two generations | If the cut-short revocation was not saved, its new key is one ahead of the journal. An older copy would exit 0 and leave that key valid. |
 | One write for each | With one for both, the folder would have to issue two ahead, and so on for any number. |
+| No mark if too few others are named | The journal can only refuse that. At first its mark stayed if it was cut short, and a cluster of one replica could never rotate again (`TestARevocationThatCanOnlyBeRefusedHoldsUpNoRotation`). |
 | Others get no key until the repeat | The journal does not need them, and their old key may still work. |
 | A folder that has missed a recovery still revokes people | Refusing everything was simpler, but would leave a lost laptop's key valid. At first a failed read of the roster stopped that too, so nobody could be revoked in a cluster of 2ef3e40e. So did another member's damaged file, as a tester showed (`TestAFolderThatCannotFollowTheRosterStillRevokesPeople`). |
 
@@ -27,4 +28,4 @@
 
 **Cost.** Revoking or removing a replica takes one more write, and adds one more generation to the list. `revoke` and `rotate --finish` also read the roster, and `add` the list. A member that 42831560 revoked, and whose folder was then deleted, must be revoked again before a rotation.
 
-**Limits.** `issue` and `move` ask no replica. So if another copy has revoked a replica, and the quorum is then lost for want of it, only that copy can give it a key.
+**Limits.** `issue` and `move` ask no replica. So if another copy has revoked a replica, and the quorum is then lost for want of it, only that copy can give it a key. A revocation that is cut short, and then refused because a rival came first, holds up rotations until its member can be spared.

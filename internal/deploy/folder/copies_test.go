@@ -266,3 +266,15 @@ func TestRivalRevocationsCountOnNoKeyThatOnlyOneCopyKnows(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationThatCanOnlyBeRefusedHoldsUpNoRotation(t *testing.T) {
+	c := newCopies(t)
+	must.Have(0, c.revoke(c.homes[0], "replica-2", whole))
+	for _, name := range []string{"operator", "replica-1"} {
+		_ = c.revoke(c.homes[0], name, 1)
+		if err := c.revoke(c.homes[0], name, whole); fault.KindOf(err) != fault.Refused {
+			t.Errorf("the repeat for %s gets %v", name, err)
+		}
+	}
+	must.Have(0, c.homes[0].Rotate())
+}

@@ -22,6 +22,9 @@ const sentMark = ".revoking-"
 // key for it, there may be no quorum to say what became of its revocation. That key may be one generation ahead, so a
 // replica is revoked for two. Those take a write each, since the folder would otherwise get two ahead.
 func (f *Folder) Revoking(revoke journal.ShutOut, send func(journal.ShutOut) error) error {
+	if len(revoke.Others) < revoke.Needed { // It can only be refused, so no repeat would settle its mark.
+		return send(revoke)
+	}
 	writes := []journal.ShutOut{revoke}
 	if revoke.Role == string(pki.Replica) {
 		first := revoke
