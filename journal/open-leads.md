@@ -42,8 +42,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A dry run of an amendment reads every row of both populations on the replica, and leaves a branch. An edited row of `journal --inputs` is registered whole, with its derived cells.
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
 - Lacks are held against the first seed's forecast only. The gate's replay of luck skips clients' own luck and a fleet's drift.
-- A prefix that took a lack from an address with its own row stays `unknown` after that address is mended, until another signals or the prefix is observed. An address that lacks a key for under 45 days and then falls silent [does not hold its prefix](senders-of-a-prefix.md).
 - A retired server's departure may never lift.
+- An address that falls silent within the hold-down [counts like one that never signalled](senders-of-a-prefix.md), so a neighbour's key speaks for it, even if the prefix has fixed anchors.
 
 **Verdicts**
 

@@ -1,6 +1,7 @@
 package population_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/plan"
 )
@@ -70,6 +72,7 @@ func TestALackInAPrefixOutlastsItsNeighboursSignals(t *testing.T) {
 		want  bool
 	}{
 		{"an address leaves in its hold-down", []string{signalFrom(7, "K1", 30)}, true},
+		{"it leaves when that can have ended", []string{signalFrom(7, "K1", 41)}, false},
 		{"it leaves when the key is overdue", []string{lack}, false},
 		{"it is mended in a row of its own", []string{lack, ownRow, mended}, true},
 		{"its row alone", []string{lack, ownRow}, false},
@@ -95,18 +98,56 @@ func TestALateAddressTakesJustItsOwnSignals(t *testing.T) {
 	same(t, []bool{false, false}, []bool{trustsK2(retracted, "192.0.2.8"), trustsK2(retracted, network)})
 }
 
-// K1 is revoked on day 60, and a healthy resolver may go 15 days without a probe.
-func TestANeighbourHidesNoStolenKeyThatShouldBeGone(t *testing.T) {
-	p := must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
+func planWithATheft() *plan.Plan {
+	return must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
 		"publish: [K2]}, {id: switch, at: 50d, sign: [K2], compromise: [K1]}, {id: revoke, at: 60d, revoke: [K1]}", 1))))
+}
+
+func TestANeighbourHidesNoStolenKeyThatShouldBeGone(t *testing.T) {
+	p := planWithATheft()
 	for _, c := range []struct {
 		day, next int
 		want      bool
-	}{{55, 8, false}, {62, 8, false}, {80, 8, true}, {80, 7, false}} {
+	}{{55, 8, false}, {62, 8, true}, {80, 8, true}, {80, 7, false}} {
 		r := bind(p, must.Have(combine("i.csv", "id\n"+network)))
 		r, _ = revise(t, p, r, signalFrom(c.next, "K2", 85))
 		r, _ = revise(t, p, r, signalFrom(7, "K1 K2", c.day))
 		accepted, _ := drawAll(r)[network].Behaviours[0].Stored()
 		same(t, []any{c.day, c.next, c.want}, []any{c.day, c.next, accepted&1 != 0})
+	}
+}
+
+// A lack on the hold-down's last day is harmless to an Unbound, so it cannot stand in for later bad news.
+func TestALackHidesNoStolenKeyOfANeighbour(t *testing.T) {
+	p := planWithATheft()
+	rowAfter := func(files ...string) string {
+		r := bind(p, must.Have(combine("i.csv", "id,software\n"+network+",unbound")))
+		for _, file := range files {
+			r, _ = revise(t, p, r, file)
+		}
+		return string(must.Have(r.Files(t.Context()))[0].Data)
+	}
+	lack := signalFrom(7, "K1", 40)
+	alone := rowAfter(lack)
+	same(t, alone, rowAfter(lack, signalFrom(8, "K2", 65)))
+	if rowAfter(lack, signalFrom(8, "K1 K2", 65)) == alone {
+		t.Error("the stolen key has left no trace in", alone)
+	}
+}
+
+func TestAHealthyPrefixShowsItsKey(t *testing.T) {
+	counted := strings.NewReplacer("id,", "id,users,", ".7,", ".7,1,").Replace
+	doubted := errors.New("the prefix is not believed to have the key")
+	for name, files := range map[string]string{
+		"a row of its own is mended":   counted(signalFrom(7, "K1", 60)) + "|" + counted(signalFrom(7, "K1 K2", 62)),
+		"a resolver changes addresses": signalFrom(7, "K1", 40) + "|" + signalFrom(8, "K1 K2", 41),
+	} {
+		t.Run(name, func(t *testing.T) {
+			var wrong error
+			if !trustsK2(after(t, "id,software\n"+network+",|"+files), network) {
+				wrong = doubted
+			}
+			known.Issue(t, wrong, doubted)
+		})
 	}
 }

@@ -405,6 +405,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
 | [needless-courses-made-all-unknown](needless-courses-made-all-unknown.md) | Needless courses made a sound resolver unknown |
 | [neighbour-cleared-an-imported-lack](neighbour-cleared-an-imported-lack.md) | A neighbour's imported signal cleared a prefix |
+| [neighbour-hid-missed-probes](neighbour-hid-missed-probes.md) | A neighbour's signal hid an address's missed probes |
 | [neighbour-hides-lack](neighbour-hides-lack.md) | A sound signal hides a lack of the same day |
 | [neighbour-lifts-lag-next-day](neighbour-lifts-lag-next-day.md) | A neighbour's signal ends a lack on the next day |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |

@@ -3,6 +3,7 @@ package stored_test
 import (
 	"bytes"
 	"encoding/csv"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -63,7 +64,18 @@ func TestUpdatesPromisesAndLogsStillCountUnderThisModel(t *testing.T) {
 		retract("testdata/inputs/promise.yaml")
 		want[shop] = "fails"
 		retract(u.path(signalsFile))
+
+		const prefix, signal = "198.51.100.0/24", "id,source,anchors,observed_at\n198.51.100."
+		for _, rows := range []string{
+			"id\n" + prefix, signal + "7,signal,K1,2027-02-20", signal + "8,signal,K1 K2,2027-02-22",
+		} {
+			check(t, os.WriteFile(u.path("rows.csv"), []byte(rows), 0o600))
+			rollcall(t, data, "amend", evidenced, "--update", u.path("rows.csv"))
+		}
+		want[prefix] = "unknown"
+		expect("a prefix's signals")
 		rollcall(t, data, "amend", evidenced, "--population", "testdata/inputs/sources.csv", "--reason", "It has closed")
+		delete(want, prefix)
 		delete(want, school)
 		expect("a whole new population")
 	})

@@ -68,14 +68,15 @@ type lack struct {
 	from, until         int64
 }
 
-// keptTooLong returns those of some keys that are stolen, unless their revocation may still have to arrive on a date.
-func (w *World) keptTooLong(held keyset.Keys, at int64) (kept keyset.Keys) {
+// lateIn returns the keys that a sender can have learned by a date and has not, and the stolen ones that it can have
+// dropped and has not. It allows no time for a probe, since only the simulator knows how long the sender's may take.
+func (w *World) lateIn(held keyset.Keys, at int64) (missing, kept keyset.Keys) {
 	for i, revoked := range w.plan.Revoked {
-		if revoked <= at-w.start-longestSilence {
+		if revoked <= at-w.start {
 			kept |= held & (1 << i)
 		}
 	}
-	return kept
+	return w.overdue(held, at, 0), kept
 }
 
 // lacksIn lists those of a record, given its standing facts. Each lasts until a later day on which its sender signals
@@ -89,7 +90,7 @@ func (w *World) lacksIn(r Record, standing []Fact) (lacks []lack) {
 		held, _ := w.anchors(f.Value)
 		var l lack
 		for _, days := range slices.Backward(f.Dates.appendRuns(make([]run, 0, 16))) {
-			missing, kept := w.overdue(held, days.last), w.keptTooLong(held, days.last)
+			missing, kept := w.lateIn(held, days.last)
 			if missing|kept == 0 || missing|kept == l.missing|l.kept && days.last < l.until {
 				continue
 			}
@@ -139,7 +140,12 @@ func (w *World) withLacksKept(standing []Fact, r Record) []Fact {
 				continue
 			}
 			f.Dates = f.Dates.without(hiding)
-			if last := hiding.Last(); w.overdue(held, last)|held&^l.held&w.plan.Stolen != 0 || !w.verifies(held, last) {
+			last := hiding.Last()
+			if w.verifies(held, last) && !w.verifies(worst, last) {
+				worst = 0 // Nobody saw that failure, so it is a doubt.
+			}
+			missing, kept := w.lateIn(held, last)
+			if missing|kept|held&^l.held&w.plan.Stolen != 0 || !w.verifies(held, last) {
 				rest := w.asAnchors(w.orOther(worst))
 				standing = append(standing, Fact{Field: fieldKeys, Source: Signal, Value: rest, Dates: hiding})
 			}

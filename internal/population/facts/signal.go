@@ -101,14 +101,15 @@ func (h *history) staysBehind() bool {
 		if !last.isBareDate() {
 			due = max(due, last.at)
 		}
-		return h.overdue(last.trusted, due)&^last.pending&^held != 0
+		return h.overdue(last.trusted, due, longestSilence)&^last.pending&^held != 0
 	})
 }
 
-// overdue returns the keys that should have been learned beside some others by a date, or that no longer can be.
-func (w *World) overdue(held keyset.Keys, at int64) keyset.Keys {
+// overdue returns the keys that should have been learned beside some others by a date, given some time for probes, or
+// that no longer can be.
+func (w *World) overdue(held keyset.Keys, at, probes int64) keyset.Keys {
 	if w.verifies(held, at) {
-		at -= rfc5011.HoldDown + longestSilence
+		at -= rfc5011.HoldDown + probes
 	}
 	return w.newerThan(held, at)
 }
