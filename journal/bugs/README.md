@@ -13,6 +13,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-distant-crews-travel-counted-as-work](a-distant-crews-travel-counted-as-work.md) | A distant crew's travel counted as work |
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
 | [a-finished-report-seemed-stalled](a-finished-report-seemed-stalled.md) | A finished report seemed to have stalled |
+| [a-fleets-draws-decided-near-a-limit](a-fleets-draws-decided-near-a-limit.md) | A `go` near a limit rested on the draws of many small resolvers |
 | [a-forwarder-lacked-a-key-anyway](a-forwarder-lacked-a-key-anyway.md) | A forwarder that had fallen back was sure to lack a key |
 | [a-forwarder-outlasted-its-caches-recovery](a-forwarder-outlasted-its-caches-recovery.md) | A forwarder that had fallen back was sure to fail until its cache recovered |
 | [a-forwarder-that-fell-back-failed-anyway](a-forwarder-that-fell-back-failed-anyway.md) | A forwarder that had fallen back was said to fail whatever was dropped |

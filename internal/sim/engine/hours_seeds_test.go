@@ -153,10 +153,29 @@ func TestNoPhaseIsAGoOnOneSeedAndANoGoOnAnother(t *testing.T) {
 	}
 }
 
-// Each of 300 fails from its next fetch until its helper runs, and about as many do so at once as the peak allows.
+// In each, about as many of 300 fail at once as a limit allows.
 func TestTheDrawsOfAFleetDecideNoPhaseNearALimit(t *testing.T) {
 	testsize.Long(t)
-	p, pop := closeCall(23087).Load(t)
+	caches := closeCall(23087)
+	caches.Groups = strings.Replace(caches.Groups, "count: 300", "count: 300, users: 0", 1) +
+		"- {name: box, count: 1500, software: dnsmasq, anchors: [A, B], upstream: isp}\n"
+	for name, c := range map[string]populationtest.Case{
+		"until their helpers run": closeCall(23087), "with their clients": caches, "with no margin left": closeCall(813034),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, pop := c.Load(t)
+			if found, differ := goesBesideNoGoes(t, p, pop); len(found) > 0 || !differ {
+				t.Errorf("the seeds differ: %t. %v", differ, found)
+			}
+		})
+	}
+}
+
+// The limit allows three. On some seeds only one fails by its lost packets, and that implies no spread.
+func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
+	testsize.Long(t)
+	p, pop := closeCall(924814).Load(t)
 	var wrong error
 	expected := errors.New("the seed decides")
 	if found, _ := goesBesideNoGoes(t, p, pop); len(found) > 0 {

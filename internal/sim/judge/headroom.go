@@ -22,6 +22,16 @@ type Headroom struct {
 // A level is the most users who may fail in any minute of a span, which ends where the next begins.
 type level struct{ to, users int64 }
 
+func (f *Frame) levelsOf(t *Tally) (levels []level) {
+	for s := range f.stretches(t) {
+		levels = append(levels, level{s.To, s.possible().roundedUp()})
+	}
+	return levels
+}
+
+// after leaves out the first of some levels if it has ended by a moment.
+func after(levels []level, at int64) []level { return levels[count(levels[0].to <= at):] }
+
 // Headroom returns that of a tally.
 func (f *Frame) Headroom(t *Tally) *Headroom { return &Headroom{frame: f, tally: t} }
 
@@ -37,12 +47,13 @@ func (h *Headroom) measure() {
 	f, users := h.frame, h.tally.Users
 	h.allowed = roundedDown(shareOf(users, f.limits.UsersFailingPPB))
 	h.peak = roundedDown(shareOf(users, f.limits.Peak()))
-	for s := range f.stretches(h.tally) {
-		users := s.possible().roundedUp()
-		h.levels = append(h.levels, level{s.To, users})
-		if users > h.allowed {
-			h.over = append(h.over, s.Span)
+	h.levels = f.levelsOf(h.tally)
+	from := f.phase.From
+	for _, l := range h.levels {
+		if l.users > h.allowed {
+			h.over = append(h.over, keyset.Span{From: from, To: l.to})
 		}
+		from = l.to
 	}
 	h.over = keyset.Merge(h.over)
 }
