@@ -46,12 +46,20 @@ type pages struct {
 func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 	return &pages{
 		cfg, keepReads(svc), memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
-		memo.NewShared[rankingKey](4, func(o *analysis.Owners) int { return (1 + len(o.Owners)) * ownerBytes }),
+		memo.NewShared[rankingKey](4, rankingBytes),
 		memo.NewShared[diffKey](4, func(d *analysis.Diff) int { return (1 + len(d.Owners)) * ownerBytes }),
 		memo.New[string, sweep.Rehearsal](2 * sweep.MaxRehearsals),
 		memo.New[string, *replay](4),
 		&searches{lifetime: ctx, svc: svc, byKey: map[string]*search{}},
 	}
+}
+
+// rankingBytes also takes the nil of a run that has no report yet.
+func rankingBytes(o *analysis.Owners) int {
+	if o == nil {
+		return 0
+	}
+	return (1 + len(o.Owners)) * ownerBytes
 }
 
 // routes keeps every page in one folder, so that their links are relative and need not know the secret.

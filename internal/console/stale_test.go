@@ -95,3 +95,11 @@ func TestAViewerIsOfferedNoWrite(t *testing.T) {
 		demand(t, page, submit(t, address+page, "run=first", "").body, "can only read")
 	}
 }
+
+// A browser would ask again, and so hide a crash.
+func TestOwnersBeforeTheFirstReport(t *testing.T) {
+	t.Parallel()
+	cluster := servicetest.New()
+	register(t, cluster, service.RehearseRequest{Run: "live"}, limited, servicetest.Population)
+	demand(t, "the page", get(t, serve(t, cluster)+"owners?run=live"), "live")
+}

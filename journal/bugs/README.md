@@ -373,6 +373,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
 | [looks-elsewhere-lifted-departures](looks-elsewhere-lifted-departures.md) | A look that was elsewhere hid or lifted a departure |
 | [lotteries-outgrew-a-worker](lotteries-outgrew-a-worker.md) | Lotteries side by side outgrew a worker |
+| [owners-page-crashed-before-a-report](owners-page-crashed-before-a-report.md) | The owners' page crashed before the first report |
 | [parted-coordinators-resumed-a-run-for-ever](parted-coordinators-resumed-a-run-for-ever.md) | Parted coordinators resumed a run for ever |
 | [one-slow-write-refused-a-change](one-slow-write-refused-a-change.md) | One slow write refused a change |
 | [runs-stopped-beside-enough-memory](runs-stopped-beside-enough-memory.md) | Runs stopped although the cluster had the memory |
