@@ -9,6 +9,10 @@ import (
 // formatOrigins keeps in a run what it was made from, and what it stands for in each of its sweeps.
 const formatOrigins = 7
 
+// formatPastOfTwins gives a real rollover's past to a branch of its twin. That shares no saved step, so its Origin
+// counts the steps that it keeps.
+const formatPastOfTwins = 8
+
 // An Origin is the run of which another is a trial, as that stood at the time.
 // So it holds whatever becomes of that run.
 type Origin struct {

@@ -179,8 +179,12 @@ func (l *Ledger) branch(c Command) error {
 	if c.Format >= formatFollowingTwins {
 		amended = cmp.Or(l.ownerOf(parent), parent)
 	}
+	kept := request.Shared
+	if c.Format >= formatPastOfTwins {
+		kept = max(kept, request.Origin.Past)
+	}
 	if c.Format >= formatOrigins {
-		b.Origin.Run, b.Origin.Past = parent.Name, min(amended.Past(), request.Shared)
+		b.Origin.Run, b.Origin.Past = parent.Name, min(amended.Past(), kept)
 	}
 	b.inheritTurns(amended)
 	b.inheritLosses(amended.losses)

@@ -195,6 +195,7 @@ func (l *Local) branch(
 	}
 	if past.Name != parent.Name { // A seed's run has no steps to hand on, so the branch takes them itself.
 		branch.Shared, branch.Target = parent.Saved, max(branch.Target, shared)
+		branch.Origin.Past, branch.Origin.Trouble = shared, past.Trouble()
 	}
 	return l.write(ctx, d, journal.Command{
 		Run: request.Name, Note: request.Note, RequestID: request.RequestID, Branch: &branch,

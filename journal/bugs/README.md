@@ -86,6 +86,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [binds-signed-key-response-was-one-zone](binds-signed-key-response-was-one-zone.md) | BIND's signed key response was read as one zone |
 | [blanket-settings-erased-fixed-anchors](blanket-settings-erased-fixed-anchors.md) | An empty, drawn or repeated `--set` erased bad news |
 | [bogus-reply-brings-cd](bogus-reply-brings-cd.md) | An Unbound validated although both its caches could give it an expired set |
+| [branch-of-a-seed-had-no-past](branch-of-a-seed-had-no-past.md) | A branch of a seed's run had no past |
 | [broken-promise-stayed-a-go](broken-promise-stayed-a-go.md) | A broken promise stayed a go |
 | [budget-sealed-a-false-no-go](budget-sealed-a-false-no-go.md) | A play's budget sealed a false no-go |
 | [built-in-anchor-passed-for-a-private-key](built-in-anchor-passed-for-a-private-key.md) | A program's own anchor passed for a private key |
@@ -484,6 +485,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [outranked-date-set-the-origin](outranked-date-set-the-origin.md) | A date that no row showed set the origin |
 | [owners-blame-first-cause](owners-blame-first-cause.md) | `owners` put a whole phase's failure down to its first cause |
 | [owners-charge-unreal-harm](owners-charge-unreal-harm.md) | `owners` charged for a risk that the run shows to have passed |
+| [owners-forecast-a-rehearsal](owners-forecast-a-rehearsal.md) | `owners` counted a forecast of a partial rehearsal |
 | [owners-missed-signals](owners-missed-signals.md) | `owners` missed signals, or kept them too long |
 | [owners-panicked-without-promises](owners-panicked-without-promises.md) | `owners` panicked on a record with a saved lag and no promises |
 | [owners-table-settled-a-second-resolver](owners-table-settled-a-second-resolver.md) | A host's row in the owners' table overwrote its second resolver |

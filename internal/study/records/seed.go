@@ -80,10 +80,12 @@ func Choose(ctx context.Context, svc service.Service, run journal.Run, seed, ste
 		return Choice{}, err
 	}
 	twin, err := onSeed(ctx, svc, whole, seed, step)
-	if err != nil || twin.Name == whole.Name {
-		return Choice{Run: whole, Whole: whole}, err
+	chosen := Choice{Run: whole, Whole: whole}
+	if err == nil && twin.Name != whole.Name {
+		chosen.Run = twin.Following(whole)
 	}
-	return Choice{Run: twin.Following(whole), Whole: whole}, nil
+	chosen.Forecasts = chosen.Forecasts && chosen.Actual // A seed's run forecasts a rehearsal too.
+	return chosen, err
 }
 
 // ChooseFigures picks the figures that every interface shows of a run's report. It takes a seed as Choose does, but
