@@ -76,7 +76,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `size` and `remedy` propose no new site, and no dated change of `tcp_connections`.
 - pcap and dnstap files record no drops, and those in pcapng's obsolete Packet Blocks are not read.
 - `sensitivity` of a `go` whose overload is played rehearses every assumption in full. For `halvard` at 2% that is [an estimated 25,000 processor seconds](sensitivity.md), against 9,000 before.
-- A sweep over HTTP holds its variants until it ends, so large writes at that replica may get 503 meanwhile. A request that never fits, and that [only its confinement](confinement.md) stops, gets 503 and not 409.
+- A sweep over HTTP holds its variants until it ends, so large writes at that replica may get 503 meanwhile.
 - [Round trips of real resolvers](bugs/state-said-more-than-was-read.md) left leads about BIND and about replaced states. [One in a hundred](checking-the-evidence.md) fails where its row validates, mostly by the hour of a timer.
 - A BIND with only built-in keys that was set up within 30 days after the switch is needlessly `unknown` after the revocation.
 - `upstream` and `sweep --vary` refuse a group in its other Unicode form.
@@ -107,4 +107,4 @@ It has about 180,500 lines, and should have under 175,000. A search for unreacha
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
 - Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
 - The start-up rule's model has been searched to its end only for three replicas.
-- A client's story does not say that its cache's signals lacked a key. A branch of a seed's run is judged as if its real rollover had no past. On any seed but the first, `owners` of a partial rehearsal also counts a forecast of the later phases.
+- A client's story does not say that its cache's signals lacked a key.

@@ -369,6 +369,36 @@ func TestAStateMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
 	}
 }
 
+// A Knot failed from the switch on day 60 until its state was made anew. Its file dates neither key.
+func TestAKnotMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
+	const files = "-- a/kresd.conf --\ntrust_anchors.add_file('root.keys')\n-- a/root.keys --\n" +
+		". 86400 DNSKEY $OLD ; Valid: \n. 86400 DNSKEY $NEW ; Valid: \n"
+	var wrong error
+	hidden := errors.New("it validates throughout")
+	if lastVerdict(t, rolloverPlan(t), "id\na", csvOf(stateRow(t, files, 80, ""))) == "validates" {
+		wrong = hidden
+	}
+	known.Issue(t, wrong, hidden)
+}
+
+// An Unbound trusts the new key at noon on day 19, and is copied then. Its clock is 18 hours fast.
+func TestAFastClockCarriesNoCopyIntoTheNextDay(t *testing.T) {
+	const midnight, shown = 19 - 1.0/24, 19.5 + 0.75
+	isOfNextDay := func(set string) bool {
+		row := stateRow(t, unboundCopy(shown, shown, 2, 0, shown), midnight, set)
+		return strings.HasPrefix(row["observed_at"], onDay(20).Format(time.DateOnly))
+	}
+	if isOfNextDay("clock_offset=18h") {
+		t.Error("its clock_offset does not correct the date")
+	}
+	var wrong error
+	late := errors.New("it is dated on the day after its copy")
+	if isOfNextDay("") {
+		wrong = late
+	}
+	known.Issue(t, wrong, late)
+}
+
 // --observed is rounded down, or is the day in another time zone. The switch is on day 60.
 func TestADateThatIsHoursTooEarlyHidesNoRepair(t *testing.T) {
 	p := rolloverPlan(t)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
@@ -164,17 +165,33 @@ func TestATakeBackForASavedStepIsRefusedOnlyIfItComesTooLate(t *testing.T) {
 	}
 }
 
-func TestNoSealComesBackAfterItsFindingWasLost(t *testing.T) {
-	sealAfter := func(r rollover) string {
-		looks := report.Watch{{Site: "north", Departures: []report.Departure{{Kind: "signers"}}}}
-		must.Have(r.apply(journal.Command{Watched: &journal.Watched{Of: r.run().Position(), Looks: looks}}))
-		return r.run().Approval
+// sealAfterDeparture saves a finding at a site.
+func (r rollover) sealAfterDeparture(site string) string {
+	looks := report.Watch{{Site: site, Departures: []report.Departure{{Kind: "signers"}}}}
+	must.Have(r.apply(journal.Command{Watched: &journal.Watched{Of: r.run().Position(), Looks: looks}}))
+	return r.run().Approval
+}
+
+func TestTwoRestoresOfOneBackupShareNoLaterSeal(t *testing.T) {
+	restored := func() rollover {
+		r := newGuarded(report.Go)
+		must.Have(0, r.act("root restores"))
+		return r
 	}
-	lost := sealAfter(newGuarded(report.Go))
+	var wrong error
+	shared := errors.New("two findings have one seal")
+	if restored().sealAfterDeparture("north") == restored().sealAfterDeparture("south") {
+		wrong = shared
+	}
+	known.Issue(t, wrong, shared)
+}
+
+func TestNoSealComesBackAfterItsFindingWasLost(t *testing.T) {
+	lost := newGuarded(report.Go).sealAfterDeparture("north")
 	for _, gap := range []string{"root recovers", "root restores"} {
 		r := newGuarded(report.Go)
 		must.Have(0, r.act(gap))
-		if sealAfter(r) == lost {
+		if r.sealAfterDeparture("north") == lost {
 			t.Errorf("after %q, another finding has the seal of the lost one", gap)
 		}
 	}
