@@ -8,6 +8,8 @@ Found by: the tester of the fixes to sealing, who amended records near the bound
 
 **Fix.** The work is counted from what the root and the resolver do before the phase's end. `upTo` cuts the behaviours there, for the count and for the kinds.
 
+Fresh seeds of the second test later found one more way. An observation after the phase gives a resolver readings that hold only from then on, and a later TTL changed their number. The count now leaves those out. Leaving them out of the kinds too, and cutting the others' spans at the end, failed `TestAllOfOneKindFareAlikeInTheirReplays`.
+
 **Tests.** `TestTheWorkOfReplaysGoesByNothingLater` and `TestTheWorkOfReplaysIsTheSameWithAnyFuture`.
 
 **Cost.** The count is now an estimate, so the bound holds the time less tightly. In return, a faster simulator changes no decision.

@@ -133,7 +133,7 @@ func TestTheWorkOfReplaysIsTheSameWithAnyFuture(t *testing.T) {
 				t.Errorf("the work is %v, and not %v, in\n%s", got, want, must.Have(later.YAML()))
 			}
 		}
-	})
+	}, 8800210) // This has failed.
 }
 
 // 4^14 paths lead from one client to the cache at the top, which wraps a sum over them around to zero.

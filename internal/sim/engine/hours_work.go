@@ -70,6 +70,9 @@ func (p past) work(r *population.Resolver, failed []keyset.Span) (sum int64) {
 	const eachDate, eachFailure, eachLoss, restartsAnEvent, overloadAnEvent = 2, 8, 2, 4, 16
 	failures := len(spansBefore(failed, p.end))
 	for _, b := range upTo(r, p.end) {
+		if b.Holds().From >= p.end { // How many of those there are depends on the future.
+			continue
+		}
 		restarts := int64(len(b.Restarts.Times))
 		if b.Restarts.MeanGap > 0 {
 			restarts += p.length / b.Restarts.MeanGap
