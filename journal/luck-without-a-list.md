@@ -45,8 +45,36 @@ Each had an easy mend, and that is how the lists grew. So the screen went.
 The first 5,000 inputs had no failure. I then added loss, wrong clocks, outages of a site and exceptions, and the next 4,124 had six:
 
 - Two large resolvers had bad luck in 3 and 4 of 1,000 seeds, which a `go` allows. The test does not excuse them, so a large run of it fails there.
-- Three fleets of 300 with 30% loss were at their limit by the luck of their packets, which is no timer. That is the open bug below, and the generator still draws them.
-- A fleet of 300 was at its limit by the hours of its helpers. **That is still open**, with a test that is expected to fail. Any count of many small draws can lie near a limit. The cure would be to ask of a `go` a margin of a few standard deviations of that count.
+- Three fleets of 300 with 30% loss were at their limit by the luck of their packets, which is no timer. The generator still draws them.
+- A fleet of 300 was at its limit by the hours of its helpers. Of the fleets, only that one was by timers alone. A `go` now needs [room for the spread](bugs/a-fleets-draws-decided-near-a-limit.md) of such counts, whatever is drawn.
+
+Later runs, by `-luck-from` and `-luck-cases`:
+
+| Code | Inputs | Failures | Of those, without loss | Fleets | Large resolvers |
+|---|---|--:|--:|--:|--:|
+| 42831560 | 1,000 from 810000 | 5 | 1 | 3 | 2 |
+| Before the spread | 5,000 from 810000 | 12 | 0 | 9 | 3 |
+| The spread, without caches and its second cap | 4,953 from 920000 | 4 | 0 | 1 | 3 |
+| The spread | 5,000 from 1030000 | 4 | 0 | 0 | 4 |
+
+All other failures had a loss of 30%. I tried eight of those large resolvers on 1,000 seeds each. None of their phases that is ever a `go` was a `no-go` on over 7.
+
+## Other checks on fresh seeds
+
+The first four ran before the spread was added.
+
+| Check | Result |
+|---|---|
+| The 18 cases of a false `go` | All right, and so with the spread |
+| The real program with a changed future (`prefix.py`) | 91 inputs, 618 comparisons, no difference |
+| Following the trails of earlier plays (`trails.py`) | 38 inputs, 237 comparisons, no difference |
+| Paused plays (`interims.py`) | 220 inputs, of which 65 were skipped or given up. No difference, but only 29 were sealed in parts. |
+| The 60 earlier cases of plays, operators, decisions and crews | 59 right. `explain-plays-the-unsealed-rest` could not be set up on a crowded machine, with the spread or without. |
+| A BIND seen without the new key under a TTL that falls, and one seen with it alone at a slow site | On 24 seeds, 42831560 gives `go` beside `no-go`, and the present code no `go` |
+| A PowerDNS behind an Unbound, with signatures that outlast their cycle by an hour | No false `go` in 120 variants, but none on 42831560 either. So this may not be the input that was reported. |
+| A phase with and without a future | 256 inputs, no difference |
+| The work of replays with and without one | 3 of 250 differed, one of them [under the same key](bugs/the-bound-on-replays-saw-the-future.md). After the fix 1 of 3,000 does, whose key differs too. |
+| That work under overload, with 1 and 5 threads and other futures, in a build that reports it | No difference, but only about 20 inputs finished |
 
 ## Wrong guesses
 
