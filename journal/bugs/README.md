@@ -391,6 +391,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [manual-setting-lifts-lag-into-go](manual-setting-lifts-lag-into-go.md) | A setting lifts a lag although every phase stays a go |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
 | [many-sweeps-took-most-of-the-work](many-sweeps-took-most-of-the-work.md) | An operator with many sweeps took most of the work |
+| [many-users-hid-the-spread](many-users-hid-the-spread.md) | Many healthy users hid the spread of a fleet's failures |
 | [map-took-the-heaps-addresses](map-took-the-heaps-addresses.md) | The journal's map took the heap's addresses |
 | [matched-signal-could-not-be-retracted](matched-signal-could-not-be-retracted.md) | A signal that went to a prefix could not be retracted |
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |

@@ -17,17 +17,14 @@ type Chance struct {
 	Spared *Tally
 }
 
-// Square returns what a resolver adds to Squares if it stands for so many users, of a total.
+// Square returns what a resolver adds to Squares if it stands for so many users, of a total. It is rounded down.
 func Square(users, standsFor, total int64) int64 {
-	unit := squareUnit(total)
-	return draw.MulDiv(users, standsFor, unit) + count(unit > 1)
+	unit := userUnit(total)
+	return draw.MulDiv(users, standsFor, unit*unit)
 }
 
-// squareUnit lets the squares of any population be added up, though caches count their clients again.
-func squareUnit(total int64) int64 {
-	root := total>>22 + 1
-	return root * root
-}
+// userUnit lets the squares of any population be added up, though caches count their clients again.
+func userUnit(total int64) int64 { return total>>22 + 1 }
 
 // Merge adds another of the same phase.
 func (c Chance) Merge(other Chance) {
@@ -79,10 +76,13 @@ func (f *Frame) spared(t *Tally, c Chance) (levels []level, unexposed int64) {
 // of them. The luck of one alone is for its replays.
 func spread(users, squares, total int64) int64 {
 	const deviations = 4
-	if users <= 1 || squares <= 0 {
+	if users <= 1 {
 		return 0
 	}
-	variance := new(big.Int).Mul(big.NewInt(squares), big.NewInt(squareUnit(total)))
-	one := -roundedDown(new(big.Rat).SetFrac(variance, big.NewInt(-users))) // the users of a typical one, rounded up
-	return max(min(deviations*(new(big.Int).Sqrt(variance).Int64()+1), 2*(users-one)), 0)
+	unit := userUnit(total)
+	least := new(big.Int).Mul(big.NewInt(squares), big.NewInt(unit*unit))
+	one := -roundedDown(new(big.Rat).SetFrac(least, big.NewInt(-users))) // the users of a typical one, rounded up
+	variance := new(big.Int).Mul(big.NewInt(users), big.NewInt(unit-1))  // the most that rounding has taken
+	variance.Add(variance, least)
+	return max(min(deviations*(variance.Sqrt(variance).Int64()+1), 2*(users-one)), 0)
 }
