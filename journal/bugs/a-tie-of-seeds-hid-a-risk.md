@@ -11,3 +11,5 @@
 **Options.** Ranking risk above the margin would show other figures than those that come nearest to a limit. So a seed with a smaller margin still wins, and each seed can have owners that the others lack.
 
 **Test.** `whom_to_chase.txtar`.
+
+**Cost.** Not measured.

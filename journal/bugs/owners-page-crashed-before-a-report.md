@@ -9,3 +9,5 @@
 **Fix.** That one weighs nothing.
 
 **Test.** `TestOwnersBeforeTheFirstReport`, which asks only once.
+
+**Cost.** Not measured.

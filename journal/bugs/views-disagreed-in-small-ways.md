@@ -29,3 +29,5 @@
 | `remedy` took two minutes on four shared cores, and `sensitivity` 40 s. | No wrong answer, and not measured again. |
 
 **Tests.** The script `agreement`, additions to `other_seeds`, `further_lottery`, `sweep_screen`, `outstanding` and `observe`, `TestASearchThatIsCutShortAsksForNoMoreThanDropsNothing` and `TestASearchWhoseDaysHaveAllPassedBeginsAgainFromToday`.
+
+**Cost.** Not measured.
