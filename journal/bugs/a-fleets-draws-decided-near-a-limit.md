@@ -22,3 +22,5 @@ Two caps keep small counts from needless doubt. The spread is at most twice the 
 **Cost.** `halvard` at 2% stays a `go`, in 141 and 144 processor seconds before and 147 after, on a busy machine. An earlier form of the rule took 143 and 154.
 
 **Still open.** A seed on which none or one fails implies no spread. So a limit that allows three resolvers can be a `go` on that seed, and a `no-go` on one in eight. Only heavy loss has shown this, and `TestTheDrawsOfAHandfulDecideNoPhase` is expected to fail. The cure would be to replay whole small populations hundreds of times, which is seconds for each `go` in which anybody loses packets. The hours of small caches that do not validate are not in the spread either, since such a cache has no failure of its own. No input has shown that.
+
+A cache over `users_failing` does not count with its clients, and its replays move it alone. But the peak may have room for several such caches. With 100 that each have 1% of the users and fail for four hours, under a peak of 17%, 2 of 16 seeds are a `go` and 4 a `no-go`. `TestTheDrawsOfLargeCachesDecideNoPhase` is expected to fail. Counting every cache within the peak should cure that, but is untried: it would also count those whose clients never notice their failures.

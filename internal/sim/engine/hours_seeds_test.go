@@ -184,6 +184,29 @@ func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
 	known.Issue(t, wrong, expected)
 }
 
+// Each cache has more users than users_failing allows, so its clients count as independent. The peak allows 17 caches.
+func TestTheDrawsOfLargeCachesDecideNoPhase(t *testing.T) {
+	testsize.Long(t)
+	p, pop := populationtest.Case{Plan: `start: 2021-01-01
+end: 2021-07-01
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 2021-01-11, publish: [B]}, {id: switch, at: 2021-05-10, sign: [B]}]
+limits: {users_failing: 0.5%, peak: 17%}
+`, Groups: `groups:
+- {name: c, count: 100, users: 0, software: dnsmasq, repair_after: 4h}
+- {name: h, count: 2000, software: dnsmasq, anchors: [A, B], upstream: c}
+`}.Load(t)
+	decision := func(seed uint64) report.Decision { return run(t, newJob(t, p, pop, seed))[2].Decision }
+	var wrong error
+	expected := errors.New("the seed decides")
+	if decision(8) == report.Go && decision(3) == report.NoGo {
+		wrong = expected
+	}
+	known.Issue(t, wrong, expected)
+}
+
 // goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether only some
 // seeds give a no-go. The records alone make one, so only a few seeds need the whole rehearsal.
 func goesBesideNoGoes(t *testing.T, p *plan.Plan, pop *population.Population) (found []string, differ bool) {
