@@ -44,6 +44,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - Lacks are held against the first seed's forecast only. The gate's replay of luck skips clients' own luck and a fleet's drift.
 - A retired server's departure may never lift.
 - An address that falls silent within the hold-down [counts like one that never signalled](senders-of-a-prefix.md), so a neighbour's key speaks for it, even if the prefix has fixed anchors.
+- The gate's spare margin leaves out the room that a `go` needs for chance, so a lag may use that up. Drift and chance are never added together. Both were only read.
 
 **Verdicts**
 
@@ -83,7 +84,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The size of the source**
 
-It has about 180,500 lines, and should have under 175,000. A search for unreachable functions, unused fields and parameters, repeated statements and copies of library functions found fewer than 50. So the rest must come from giving something up:
+It has about 184,000 lines, and should have under 175,000. A search for unreachable functions, unused fields and parameters, repeated statements and copies of library functions found fewer than 50. So the rest must come from giving something up:
 
 - `bench` has 2,800 lines, of which `where`, `traffic` and `plain` have 600. The journal's figures could not be measured again without them.
 - Packages that only tests and benchmarks import have 3,700, with `sim/reference`. All are in use.

@@ -184,7 +184,7 @@ func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
 	known.Issue(t, wrong, expected)
 }
 
-// Each cache has more users than users_failing allows, so its clients count as independent. The peak allows 17 caches.
+// Each cache has more users than users_failing allows, and the peak allows 17 caches.
 func TestTheDrawsOfLargeCachesDecideNoPhase(t *testing.T) {
 	testsize.Long(t)
 	p, pop := populationtest.Case{Plan: `start: 2021-01-01
@@ -199,12 +199,9 @@ limits: {users_failing: 0.5%, peak: 17%}
 - {name: h, count: 2000, software: dnsmasq, anchors: [A, B], upstream: c}
 `}.Load(t)
 	decision := func(seed uint64) report.Decision { return run(t, newJob(t, p, pop, seed))[2].Decision }
-	var wrong error
-	expected := errors.New("the seed decides")
-	if decision(8) == report.Go && decision(3) == report.NoGo {
-		wrong = expected
+	if lucky, unlucky := decision(8), decision(3); lucky != report.Undecided || unlucky != report.NoGo {
+		t.Errorf("a lucky seed gives %s, and an unlucky one %s", lucky, unlucky)
 	}
-	known.Issue(t, wrong, expected)
 }
 
 // goesBesideNoGoes describes the phases that are a go on one seed and a no-go on another, and says whether only some
