@@ -288,7 +288,7 @@ func (k *keeper) askGate(seen map[string]int, ask func(service.StepRequest) erro
 		isGo = isGo && run.DecisionOf(i) == report.Go
 	}
 	want := map[string]bool{
-		causeNoGo: !isGo, causeLag: k.lags(), causePromise: isGo && k.promised,
+		causeNoGo: !isGo, causeLag: k.lags(), causePromise: k.promised,
 		causeLate: k.lastDate("") > k.dates[k.saved], causeEarly: k.hasEarlyEvidence(),
 		causeOutdated: len(k.outdated) > 0, causeTurn: k.turned, causeUnusual: k.notRoutine,
 		causeLoosened: k.needsARaisedLimit(run),

@@ -7,7 +7,7 @@
 | How it showed | What came of it |
 |---|---|
 | `runs` said `go` beside a saved lag, and `remedy` "It needs no remedy". | `remedy` prints the report's `Warnings`. The lists of the command and the console have `Run.Reservation`. |
-| The objections left out promises and assumptions unless every phase was a `go`. | From log format 8 they are always named. No step needs a reason that did not. `remedy` names promises beside a `no-go` too. |
+| The objections left out promises and assumptions unless every phase was a `go`. | From log format 8 they are always named. No step needs a reason that did not. `TestTheGateAsksForAReasonJustWhereTheManualDoes` had demanded the omission, and now demands the manual's rule. `remedy` names promises beside a `no-go` too. |
 | `amend --update` printed the first seed's tables. | It shares `asShown` with `report`. |
 | One plan had a margin of 417 users in `rehearse`, and 393 in `remedy` and `size`. | A `go` has the margin of its worst lottery in every ruling and reason. Giving the searches the report's margin instead was tried first, and hid the worse figure. |
 | `size` asked for 1,531 queries a second where 1,361 drop nothing. | That is an eighth of headroom, which stayed if a lasting overload or the budget ended the search. One more trial takes it off. |
