@@ -722,6 +722,7 @@ Something changed between a look and an act, or a write was sent twice. In the j
 | [spare-came-back-with-a-wrong-past](spare-came-back-with-a-wrong-past.md) | A copy of a troupe that had missed cues came back, and changed the records |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
 | [stopped-node-wrote-its-mark](stopped-node-wrote-its-mark.md) | A node wrote into its folder after it had stopped |
+| [stopping-leader-began-a-play](stopping-leader-began-a-play.md) | A leader that was stopping began a play again |
 | [two-sound-looks-ended-approvals](two-sound-looks-ended-approvals.md) | Two sound looks at once ended the approvals |
 | [write-outlived-its-authority](write-outlived-its-authority.md) | A write outlived its authority |
 | [write-refused-with-a-colleagues](write-refused-with-a-colleagues.md) | A valid write is refused along with a colleague's |

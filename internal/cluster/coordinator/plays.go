@@ -112,6 +112,9 @@ func (c *Coordinator) changePlays(change func()) {
 func (c *Coordinator) attend(
 	ctx context.Context, p *ledPlay, from *engine.Play, audience engine.Audience,
 ) (_ *engine.Play, err error) {
+	if ctx.Err() != nil { // A call would still be sent, and begin a play that nobody waits for.
+		return nil, ctx.Err()
+	}
 	p.attempt = rand.Uint64()
 	brief := c.hire(p)
 	for ; p.conductor == ""; brief = c.hire(p) {

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 )
@@ -134,6 +135,26 @@ func TestTheNextLeaderFindsTheConductor(t *testing.T) {
 		}
 		if begun != 1 || run.Epoch != 2 {
 			t.Errorf("the play was begun %d times, under %d leaders", begun, run.Epoch)
+		}
+	})
+}
+
+// A leader that is stopping loses its conductor too, and must not begin the play again beside it.
+func TestAnAbandonedPlayGetsNoFurtherConductor(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		wire := tripwire{freezes: true, conducts: true, alone: true, trip: func() {
+			c.node("watched").stop()
+			time.Sleep(link.Redial / 2)
+			must(c.store.Alarm(c.ctx, journal.Alarm{Run: "storm", Epoch: 1, Reason: "abandoned"}))(t)
+		}}
+		c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.through(wire.passes))
+		c.awaitWorkers(2)
+		c.submit("storm", p, pop, 1)
+		c.until("the end", func() bool { return !c.run("storm").Pending() })
+		time.Sleep(time.Second)
+		if begun := c.metric("worker-0", "worker_plays_total", ""); begun != 0 {
+			t.Errorf("the play was begun %d more times", begun)
 		}
 	})
 }
