@@ -25,6 +25,13 @@ import (
 // votePatience is how long `cluster add` waits for a replica that `up` starts to be given its vote.
 const votePatience = 10 * time.Second
 
+const (
+	// electionPatience lets a leader that has just been elected hear how the others are.
+	electionPatience = 2 * time.Second
+	// startPatience lets the replicas that a command runs itself catch up. None is down, or the command would end.
+	startPatience = time.Minute
+)
+
 func (a *app) clusterAddCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "add DIR replica|coordinator [HOST:PORT]",
@@ -158,7 +165,24 @@ func (m members) change(ctx context.Context, change replica.Change) (replica.Ros
 	if err != nil {
 		return replica.Roster{}, err
 	}
+	if embedded.Hosting(ctx) {
+		return askAgainForQuorum(ctx, startPatience, m.Change, change)
+	}
 	return m.Change(ctx, change)
+}
+
+// askAgainForQuorum repeats a change for as long as too few voters are able, and patience and ctx last.
+// A client's repeat is a new request, which the leader judges afresh.
+func askAgainForQuorum(
+	ctx context.Context, patience time.Duration,
+	ask func(context.Context, replica.Change) (replica.Roster, error), change replica.Change,
+) (replica.Roster, error) {
+	roster, err := ask(ctx, change)
+	deadline := time.Now().Add(patience)
+	for replica.LacksQuorum(err) && time.Now().Before(deadline) && parallel.Sleep(ctx, time.Second/2) {
+		roster, err = ask(ctx, change)
+	}
+	return roster, err
 }
 
 func (a *app) addMember(ctx context.Context, m members, role pki.Role, address string) error {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -103,21 +102,13 @@ func (m members) revocation(ctx context.Context, name string) (journal.ShutOut, 
 	if err != nil || len(revoke.Others) == 0 { // The ledger refuses that.
 		return revoke, err
 	}
-	err = askAgainIfRefused(ctx, func() error {
-		_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{name}}))
-		return err
-	})
+	patience := electionPatience
+	if embedded.Hosting(ctx) && len(revoke.Others) >= revoke.Needed { // Fewer are no majority, however long they get.
+		patience = startPatience
+	}
+	_, err = m.adopt(askAgainForQuorum(ctx, patience, m.Change, replica.Change{Spare: []string{name}}))
 	if err != nil {
 		return revoke, err
 	}
 	return m.home.Revocation(name, m.revoked, m.Holders(ctx)...)
-}
-
-// askAgainIfRefused gives a leader that has just been elected two seconds to hear how the others are.
-func askAgainIfRefused(ctx context.Context, ask func() error) error {
-	err := ask()
-	for tries := 0; tries < 4 && fault.KindOf(err) == fault.Refused && parallel.Sleep(ctx, time.Second/2); tries++ {
-		err = ask()
-	}
-	return err
 }

@@ -795,6 +795,7 @@ A fixed wait or number of tries took a slow link, disk or peer for a dead one, o
 | [backup-waited-for-a-hung-disk](backup-waited-for-a-hung-disk.md) | A backup waited for a hung disk |
 | [bare-majority-lost-its-elections](bare-majority-lost-its-elections.md) | A bare majority lost its elections |
 | [call-given-up-after-one-replica](call-given-up-after-one-replica.md) | A call was given up before a second replica had been tried |
+| [change-refused-after-a-cold-start](change-refused-after-a-cold-start.md) | A change of members was refused just after a cold start |
 | [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
 | [distant-replicas-lose-their-leader](distant-replicas-lose-their-leader.md) | Distant replicas kept forgetting their leader |
 | [distant-worker-never-joined](distant-worker-never-joined.md) | A distant worker never joined |

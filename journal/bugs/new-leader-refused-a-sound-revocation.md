@@ -8,6 +8,6 @@ Found by: two scripted cases, on a crowded machine.
 
 **Fix.** The question saves nothing, so the command repeats it for two seconds before it gives the refusal. Changing the leader's count seemed riskier. Then none of 96 runs was refused. In five of the 144 a replica never came up, perhaps because the cases draw their ports.
 
-**Test.** `TestOnlyALastingRefusalToSpareAReplicaStands`.
+**Test.** `TestOnlyALastingWantOfAQuorumStands`.
 
 **Cost.** A real refusal comes two seconds later.

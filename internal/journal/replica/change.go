@@ -171,8 +171,15 @@ func (c *Core) checkQuorum(next Roster, spared ...string) error {
 	if 2*len(absent) < len(voters) {
 		return nil
 	}
-	return fault.Refusedf("the journal would lose its quorum: of %d voters, it could not count on %s",
+	return fault.Refusedf(quorumRefusal+": of %d voters, it could not count on %s",
 		len(voters), strings.Join(absent, " and ")).WithFix("first start or remove those that are down")
+}
+
+const quorumRefusal = "the journal would lose its quorum"
+
+// LacksQuorum reports whether a change was refused for want of able voters, which passes if they are only slow.
+func LacksQuorum(err error) bool {
+	return fault.KindOf(err) == fault.Refused && strings.HasPrefix(fault.From(err).Message, quorumRefusal)
 }
 
 func (c *Core) ableByName(name string) bool {
