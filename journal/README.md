@@ -160,6 +160,7 @@ Read these ten first:
 | [crews](crews.md) | How a play outlasts slow and lost machines |
 | [small-machines](small-machines.md) | The speed targets for workers of one core: what was met, where the time goes now, and what stands in the way |
 | [a-thousand-workers-under-faults](a-thousand-workers-under-faults.md) | Whether 1,000 workers give the calm reports under faults |
+| [cost-of-the-limits-and-views](cost-of-the-limits-and-views.md) | What the fixes of limits, views and chance cost a rehearsal |
 | [who-conducts](who-conducts.md) | Why a coordinator conducts, and which workers a play hires |
 | [sums-and-spares](sums-and-spares.md) | What sums at the coordinators and spare troupes gain on small workers |
 | [conductors-time](conductors-time.md) | Where a conductor's own time goes, and what shortened it |
