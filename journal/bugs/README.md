@@ -997,6 +997,7 @@ These share no cause with many others: an overflow, an index out of range, a cas
 
 | File | Bug |
 |---|---|
+| [full-replica-stayed-full](full-replica-stayed-full.md) | A full replica went on refusing writes (open) |
 | [amended-forecast-ended-every-replica](amended-forecast-ended-every-replica.md) | An amendment of a forecast's branch ended every replica for good |
 | [churn-had-everybody-cast-again](churn-had-everybody-cast-again.md) | Churn had everybody cast again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/base/volume"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -179,6 +181,12 @@ func fillAndFree(t *testing.T, replicas, small, mebibytes, blobSize int) {
 	}
 	for i, m := range c.members {
 		c.retry(func() error { return m.node().PutBlobs(t.Context(), blobs[i:i+1]) })
+	}
+	for i := 0; t.Failed() && i < replicas; i++ {
+		m := c.members[i]
+		has := func(blob []byte) bool { return m.node().HasBlob(sha256.Sum256(blob)) }
+		kept := len(blobs) - len(slices.DeleteFunc(slices.Clone(blobs), has))
+		t.Logf("%+v holds %d blobs, with %d bytes free", m.node().Status(), kept, must.Have(volume.Free(m.dir)))
 	}
 }
 
