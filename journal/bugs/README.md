@@ -833,6 +833,7 @@ A cost or a wait grew unchecked, or the guard of memory counted it wrongly. Now 
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
 | [cache-tiers-hung-a-play](cache-tiers-hung-a-play.md) | Twenty tiers of caches hung a play |
 | [census-was-read-past-an-interruption](census-was-read-past-an-interruption.md) | A census was read on after an interruption |
+| [a-read-that-never-fitted-was-invited-again](a-read-that-never-fitted-was-invited-again.md) | A read that never fitted was invited to come again |
 | [commands-and-routes-outside-the-guard](commands-and-routes-outside-the-guard.md) | Commands and routes ran outside the budget and the timeout |
 | [commands-outlived-their-timeout](commands-outlived-their-timeout.md) | Two commands outlived their timeout |
 | [crowd-never-became-ready](crowd-never-became-ready.md) | `up` with hundreds of workers never became ready |
