@@ -134,6 +134,8 @@ type Phase struct {
 	Limit *Limit `json:"limit,omitempty"`
 	// Stressed is Limit in the worst further lottery, if the records are a go and that has less margin.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
+	// WithChance is the Limit of a go with the room that it needs for the drift of timers and for chance, if any.
+	WithChance *Limit `json:"limit_with_chance,omitempty"`
 	// LuckOf names the resolver on whose luck a go would rest. Stressed is then Limit with its other luck.
 	LuckOf string `json:"luck_of,omitempty"`
 	// InStep is set if the luck is that of many together, of which LuckOf is the largest.

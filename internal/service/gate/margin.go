@@ -168,20 +168,24 @@ func (w *weighing) narrow(ctx context.Context, m *Margin, phase int) error {
 		return err
 	}
 	spare := min(w.left(shown, shown.Limit), w.left(shown, cmp.Or(shown.Stressed, shown.Limit))) - lost.users
-	m.Spare = min(m.Spare, spare)
+	withChance := cmp.Or(shown.WithChance, shown.Limit)
+	sure := min(spare, w.left(shown, withChance)-lost.users)
+	m.Spare = min(m.Spare, sure)
 	if shown.Limit.Exposed != nil {
 		exposed, err := w.mostExposed(ctx, shown)
 		if err != nil {
 			return err
 		}
-		spare = min(spare, w.strictest(w.fewest, (*plan.Limits).UsersExposed)-exposed)
+		left := w.strictest(w.fewest, (*plan.Limits).UsersExposed) - exposed
+		spare, sure = min(spare, left), min(sure, left-(withChance.Exposed.Users-shown.Limit.Exposed.Users))
 	}
+	// As in a report, one resolver's luck is not put on top of everybody's, which has a draw of it already.
 	reported := min(shown.Limit.LeastMargin(), cmp.Or(shown.Stressed, shown.Limit).Margin)
 	if spare >= 0 && (spare < reported || len(w.losses.falls) > 0) {
 		w.rooms = append(w.rooms, Room{phase, spare, shown.Limit.LeastMargin()})
 	}
 	isUnseen := w.isCut && phase == len(w.run.Phases)-1
-	if (spare < 0 || isUnseen) && m.Thin == nil && w.run.DecisionOf(phase) == report.Go {
+	if (sure < 0 || isUnseen) && m.Thin == nil && w.run.DecisionOf(phase) == report.Go {
 		m.Thin = w.thin(shown, lost)
 	}
 	return nil

@@ -35,27 +35,35 @@ func (c Chance) Merge(other Chance) {
 	}
 }
 
-// BrokenByChance returns the limit that a Complete tally breaks with the spread of those failures on top, or nil.
-func (f *Frame) BrokenByChance(t *Tally, c Chance) *report.Limit {
-	if c.Users.IsCalm() {
+// WithChance returns the limit of a Complete tally with the spread of those failures on top, and whatever the drift of
+// timers adds to it. It is nil if there is neither.
+func (f *Frame) WithChance(t, drift *Tally, c Chance) *report.Limit {
+	if c.Users.IsCalm() && drift.IsCalm() {
 		return nil
 	}
 	c.Users.changes.settle()
 	c.Squares.changes.settle()
+	drift.changes.settle()
+	together := func(drifted, users, squares, spared int64) int64 {
+		return max(drifted, min(max(drifted, 0)+spread(users, squares, t.Users), spared))
+	}
 	var more Tally
-	users, squares := f.levelsOf(c.Users), f.levelsOf(c.Squares)
+	drifted, users, squares := f.levelsOf(drift), f.levelsOf(c.Users), f.levelsOf(c.Squares)
 	spared, unexposed := f.spared(t, c)
 	for from := f.phase.From; from < f.phase.To; {
-		to := min(spared[0].to, users[0].to, squares[0].to)
-		if n := min(spread(users[0].users, squares[0].users, t.Users), spared[0].users); n > 0 {
+		to := min(drifted[0].to, spared[0].to, users[0].to, squares[0].to)
+		if n := together(drifted[0].users, users[0].users, squares[0].users, spared[0].users); n > 0 {
 			more.AddDoubts(f, []keyset.Span{{From: from, To: to}}, n)
 		}
-		users, squares = after(users, to), after(squares, to)
+		drifted, users, squares = after(drifted, to), after(users, to), after(squares, to)
 		from, spared = to, after(spared, to)
 	}
-	exposed := spread(c.Users.exposure.UsersUnknown, c.Squares.exposure.UsersUnknown, t.Users)
-	more.exposure.UsersUnknown = min(exposed, unexposed)
-	return f.BrokenWith(t, &more)
+	more.exposure.UsersUnknown = together(
+		drift.exposure.UsersUnknown, c.Users.exposure.UsersUnknown, c.Squares.exposure.UsersUnknown, unexposed)
+	if more.IsCalm() {
+		return nil
+	}
+	return f.limitWith(t, &more)
 }
 
 // spared returns the most users that other draws could add to those who fail, and to those who are exposed.

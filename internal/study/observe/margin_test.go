@@ -311,3 +311,29 @@ func TestAStrangersJumpObjectsInBothOrdersOrInNeither(t *testing.T) {
 		t.Errorf("%d of %d object, which shows nothing", objecting, records)
 	}
 }
+
+// At the switch about 700 users fail at once, by the hours of their fetches, and chance may add about 500.
+func TestTheMarginLeavesAGoItsRoomForChance(t *testing.T) {
+	testsize.Long(t)
+	const fleet = "groups: [{name: slow, count: 300, users: 20, software: dnsmasq, repair_after: 4h}]"
+	const rows = bankAt + ",%d,bind,,,,,\nisp,%d,bind,,,,,\n"
+	first := usualTerms
+	first.limits = "users_failing: 20%, peak: 20%"
+	for name, c := range map[string]struct {
+		users int
+		write func(record)
+		want  string
+	}{
+		"a small lack": {300, logging(bankAt + " 1"), ""},
+		"a large one":  {1100, logging(bankAt + " 1"), "lag the forecast"},
+		"a jump":       {1100, jumping(bankAt), "have jumped"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := newOnTerms(t, first, fmt.Sprintf(rows, c.users, 4000-c.users), fleet).after(c.write)
+			if !strings.Contains(got, c.want) || c.want == "" && got != "" {
+				t.Errorf("got %q, want %s", got, cmp.Or(c.want, "none"))
+			}
+		})
+	}
+}

@@ -1,0 +1,19 @@
+# A lag used up the room that a `go` needs for chance
+
+Found by: reading the gate's margin, and then on the real program.
+
+**How it showed.** 300 resolvers with 20 users each fail for four hours after the switch, about 700 users at once, under limits of 2,000. The margin was 1,283. A bank with 1,100 users signalled without K2, and `revoke` needed no reason. The same news as an observation left the phase `undecided`, since the other 183 users are too few for chance. A jump passed likewise, and so would added users.
+
+**Cause.** The check of drift and chance only said whether a limit broke, so the gate knew only the records' margin. That check also held the drift against the limit, and then the chance, but never both.
+
+**Fix.** One tally has the drift and the spread on top. A `go` must stand with it, and its report keeps that limit as `limit_with_chance`. The gate weighs lags, jumps and eased terms against what is left, here 815.
+
+| Option | Outcome |
+|---|---|
+| Take the report's own margin from it | Rejected. In a large population it comes from a sample that errs high, and `remedy` and sweeps compare margins. |
+| Have a coordinator try the drift again for the gate | Not built. A lag needs a number, and each update would cost another pass. |
+| Replay one resolver's luck on top of it too | Rejected. The drift already has one draw of that resolver, so a large one would count twice. |
+
+**Tests.** `TestTheMarginLeavesAGoItsRoomForChance`, seen to fail before, and `TestDriftAndChanceAddUp`.
+
+**Cost.** The phase is judged once for both, where it was twice. Where a sample clears a `go`, the gate keeps more room than everybody's play would ask for, so a lag may come early. Gains by the drift no longer count in fractions of a user.
