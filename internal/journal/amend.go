@@ -139,9 +139,9 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 	b.adopt(c.At, outline)
 	b.noteFormerKeys(c, before.Phases)
 	b.Origin.Past = min(b.Origin.Past, b.Saved) // The steps after those may no longer be the ones that were performed.
-	b.revise(c)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)
 	b.appendEvidence(c, entry)
+	b.revise(c)
 }
 
 // owesReason reports whether the amendment gives no reason, although it could.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
@@ -173,17 +172,47 @@ func (r rollover) sealAfterDeparture(site string) string {
 }
 
 func TestTwoRestoresOfOneBackupShareNoLaterSeal(t *testing.T) {
-	restored := func() rollover {
+	for _, both := range [][]string{{}, {"ann amends second"}, {"bob approves", "cy approves", "ann steps"}} {
+		restored := func() rollover {
+			r := newGuarded(report.Go)
+			for _, line := range append([]string{"root restores"}, both...) {
+				must.Have(0, r.act(line))
+			}
+			r.sealAll(report.Go)
+			return r
+		}
+		if restored().sealAfterDeparture("north") == restored().sealAfterDeparture("south") {
+			t.Errorf("after %q, two findings have one seal", both)
+		}
+	}
+}
+
+// The gate may weigh the next step by what did not change this one's seal.
+func TestTwoRestoresOfOneBackupShareNoSealOfALaterStep(t *testing.T) {
+	sealAfter := func(reason string) string {
 		r := newGuarded(report.Go)
-		must.Have(0, r.act("root restores"))
-		return r
+		for _, line := range []string{"root restores", "bob approves" + reason, "cy approves" + reason, "ann steps" + reason} {
+			must.Have(0, r.act(line))
+		}
+		r.sealAll(report.Go)
+		return r.run().Approval
 	}
-	var wrong error
-	shared := errors.New("two findings have one seal")
-	if restored().sealAfterDeparture("north") == restored().sealAfterDeparture("south") {
-		wrong = shared
+	if sealAfter("") == sealAfter(" why") {
+		t.Error("they have one seal")
 	}
-	known.Issue(t, wrong, shared)
+}
+
+func TestARecoveryPassesOverTheEraOfOneThatItsLogLacks(t *testing.T) {
+	eraAfter := func(recoveries ...int) uint64 {
+		r := newGuarded(report.Go)
+		for _, n := range recoveries {
+			must.Have(r.apply(journal.Recovery(n, journal.CommandFormat)))
+		}
+		return journal.Era(r.Version())
+	}
+	if eraAfter(2) <= eraAfter(1) || eraAfter(1, 3) <= eraAfter(1, 2) {
+		t.Error("the versions of the lost one are used again")
+	}
 }
 
 func TestNoSealComesBackAfterItsFindingWasLost(t *testing.T) {

@@ -57,6 +57,8 @@ type Command struct {
 	Found *SealedFound `json:"found,omitempty"`
 	// Recover notes in every run that later entries may have been lost. It belongs to no run.
 	Recover bool `json:"recover,omitempty"`
+	// Recoveries counts the cluster's, with that one. It is left out before formatGaps.
+	Recoveries uint64 `json:"recoveries,omitempty"`
 	// Restored ends every approval, in a journal that was made from a backup. It belongs to no run.
 	Restored bool `json:"restored,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.

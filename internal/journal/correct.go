@@ -55,7 +55,7 @@ func (b *runRecord) checkCorrection(request Amend) error {
 
 // correctionSeal names a correction of the record as it stands. The part before the dash is the same for all.
 func (b *runRecord) correctionSeal(c Correction) string {
-	record := fmt.Appendln(nil, b.Name, b.Plan, b.Population, b.Saved, b.Revisions)
+	record := fmt.Appendln(nil, b.Name, b.Plan, b.Population, b.Saved, b.revision())
 	date := fmt.Append(nil, c.Step, c.PerformedAt.Unix())
 	return Hash(record)[:approvalDigits] + "-" + Hash(date)[:approvalDigits/2]
 }

@@ -3,7 +3,6 @@ package journal
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -31,8 +30,8 @@ func (b *runRecord) approval() string {
 	if b.LastLag != "" {
 		names = append(names, b.LastLag)
 	}
-	if b.Revisions > 0 {
-		names = append(names, strconv.Itoa(b.Revisions))
+	if revision := b.revision(); revision != "0" {
+		names = append(names, revision)
 	}
 	return Hash([]byte(strings.Join(names, "\n")))[:approvalDigits]
 }

@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// eraVersions is more than a journal has between two recoveries. Each begins at the next multiple, so no version
+// eraVersions is more than a journal has between two recoveries. Each begins at a later multiple, so no version
 // that was lost is used again, and a request from before the recovery is too old to act.
 const eraVersions = 1 << 32
 
-// Era counts the recoveries before a version.
+// Era rises with each recovery before a version.
 func Era(version uint64) uint64 { return version / eraVersions }
 
 // A Gap says what one run may lack after a recovery: whatever was saved after its last entry.
@@ -54,9 +54,18 @@ func (l *Ledger) Gaps() ([]Gap, error) {
 	return gaps, l.failure()
 }
 
+// Recovery returns the command for a cluster's nth, as replicas that read some format can apply it.
+func Recovery(n, format int) Command {
+	if format < formatGaps {
+		return Command{Recover: true}
+	}
+	return Command{Recover: true, Recoveries: uint64(n)}
+}
+
 // noteRecovery enters each gap in its run. No approval outlasts it, since what ended one may be in the gap.
 func (l *Ledger) noteRecovery(c Command) {
-	l.version = (Era(l.version) + 1) * eraVersions
+	// The survivor's log may end before the last recovery, whose era must be passed over too.
+	l.version = (Era(l.version) + max(c.Recoveries, 1)) * eraVersions
 	for _, name := range l.namedRuns() {
 		if b := l.run(name); b != nil {
 			gap := b.gap()

@@ -1,6 +1,10 @@
 package journal
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"strconv"
+)
 
 // An operator who gives no seal may have read the report at any time since the last step. So their reason counts only
 // if no objection can be new to them.
@@ -9,13 +13,15 @@ import "slices"
 type sealState struct {
 	// Revisions counts the changes that have given a real rollover a new seal.
 	Revisions int `json:"revisions,omitempty"`
-	// Gaps counts the recoveries and restores since the last of them, before which later ones may have been lost.
+	// Gaps counts the recoveries and restores. A history that they lost, or another restore of the same backup, may
+	// have counted alike. So after one, RevisedAt takes the count's place: the run's head at its last change or step.
 	Gaps      int     `json:"gaps,omitempty"`
+	RevisedAt string  `json:"revised_at,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
 }
 
-// mostLostRevisions is more than a real rollover has in its life.
-const mostLostRevisions = 1 << 20
+// revision names the last change of the seal, or is "0".
+func (s sealState) revision() string { return cmp.Or(s.RevisedAt, strconv.Itoa(s.Revisions)) }
 
 // formatGaps gives no seal that a run may have had in the entries that a recovery or a restore has lost.
 const formatGaps = 8
@@ -33,7 +39,8 @@ func (l *Ledger) noteGaps(c Command) {
 // revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
 func (b *runRecord) revise(c Command) {
 	if c.Format >= formatWholeSeals && b.Actual {
-		b.Revisions, b.Gaps = b.Revisions+1+b.Gaps*mostLostRevisions, 0
+		b.Revisions++
+		b.noteHead()
 		if !slices.Contains(b.SinceStep.Revisers, c.Actor) {
 			b.SinceStep.Revisers = append(b.SinceStep.Revisers, c.Actor)
 		}
@@ -41,7 +48,16 @@ func (b *runRecord) revise(c Command) {
 }
 
 // beginGateLog follows each step.
-func (b *runRecord) beginGateLog() { b.SinceStep = gateLog{} }
+func (b *runRecord) beginGateLog() {
+	b.SinceStep = gateLog{}
+	b.noteHead() // The next step may meet findings that this one did not.
+}
+
+func (b *runRecord) noteHead() {
+	if b.Gaps > 0 {
+		b.RevisedAt = b.Head
+	}
+}
 
 // A gateLog is what has happened to a real rollover's objections since its last step.
 type gateLog struct {

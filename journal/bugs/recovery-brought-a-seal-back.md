@@ -6,10 +6,19 @@
 
 **Cause.** A seal covers a count of the findings and amendments, and that count went back with the journal.
 
-**Fix.** After a recovery or a restore, the next such change makes the count leap by a million. The seal that stands is kept, since it is of the same record.
+**Fix.** After a recovery or a restore, each change of the seal and each step put the run's head in the count's place. The head covers every entry, so two histories share a later seal only if they are one. The seal that stands is kept, since it is of the same record.
 
-**Rejected.** Putting the time of the change into the seal: a dry run could then not foretell it.
+| Option | Outcome |
+|---|---|
+| Let the count leap by a million | The first fix. Two restores of one backup still counted alike, and so did a second recovery from a log that ended before the first. |
+| Let each restore draw a number | Not built. Each replica is restored by itself and must get the same bytes. |
+| Take the head only at the first change | Not built. Two restores may begin with the same change, and part later. |
+| Always take the head | Rejected. It has the times of the entries, and a run under faults must have the seal of a calm one. |
 
-**Test.** `TestNoSealComesBackAfterItsFindingWasLost`, seen to fail before.
+**Wrong guess.** The head was first rejected because a dry run could not foretell it. No dry run shows a later seal.
 
-**Cost.** None. Two restores of one backup still count alike, so a seal from the first can recur in the second.
+**Versions** had the same fault, which was only read: the ledger counted the recoveries in its own log. The command now has the cluster's count, and the versions pass over so many eras. A log would have to lack two recoveries for one to recur. A recovery in the middle of an upgrade still goes by the last release's rules.
+
+**Tests.** `TestNoSealComesBackAfterItsFindingWasLost`, `TestTwoRestoresOfOneBackupShareNoLaterSeal`, `TestTwoRestoresOfOneBackupShareNoSealOfALaterStep` and `TestARecoveryPassesOverTheEraOfOneThatItsLogLacks`, each seen to fail before.
+
+**Cost.** None.

@@ -151,7 +151,8 @@ var processBugs = []struct {
 	}},
 	{inRecovery, bug{
 		name: "use the lost versions again", file: "journal/recovery.go",
-		from: "l.version = (Era(l.version) + 1) * eraVersions", to: "", caughtAs: "no progress",
+		from: "l.version = (Era(l.version) + max(c.Recoveries, 1)) * eraVersions", to: "",
+		caughtAs: "no progress",
 	}},
 }
 

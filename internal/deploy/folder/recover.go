@@ -191,7 +191,8 @@ func nextEra(layout config.Layout) config.Layout {
 // beginEra applies and returns the commands that note the recovery, and shut out the replicas' keys.
 // They also repeat any revocation that the authority knows of and the survivor has missed.
 func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledger) (encoded [][]byte, _ error) {
-	commands := []journal.Command{{Recover: true}}
+	format := max(ledger.Format(), journal.CommandFormat-1) // The replicas may be in the middle of an upgrade.
+	commands := []journal.Command{journal.Recovery(layout.Era, format)}
 	if _, err := f.IssuedTo(); err != nil {
 		return nil, err
 	}
@@ -211,9 +212,8 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	}
 	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
 	for _, c := range append(commands, journal.Command{ShutOut: missed}) {
-		c.Actor, c.Note = r.Actor, r.Note
+		c.Format, c.Actor, c.Note = format, r.Actor, r.Note
 		c.At = time.Now().UTC().Truncate(time.Millisecond)
-		c.Format = max(ledger.Format(), journal.CommandFormat-1) // The replicas may be in the middle of an upgrade.
 		data, err := json.Marshal(c)
 		if err != nil {
 			return nil, err
