@@ -3,6 +3,7 @@ package population
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -47,6 +48,23 @@ func (r *Roster) addressBook(ctx context.Context, newcomers map[string]inventory
 	sortEach(book.bySource)
 	sortEach(book.byPrefix)
 	return book, cmp.Or(err, book.findWithin(ctx, r))
+}
+
+// isEmpty reports whether every id is plain and no prefix, so that no row can have another's signals.
+func (b addressBook) isEmpty() bool { return len(b.bySource)+len(b.byPrefix) == 0 }
+
+// SharedSources returns the plain ids of those that several resolvers are.
+func (r *Roster) SharedSources(ctx context.Context) (map[string]bool, error) {
+	book, err := r.addressBook(ctx, nil)
+	shared, known := map[string]bool{}, finder{roster: r, listed: true}
+	for _, source := range slices.Sorted(maps.Keys(book.bySource)) {
+		ids, rowsErr := book.rowsOf(&known, source)
+		if len(ids) > 1 {
+			shared[source] = true
+		}
+		err = cmp.Or(err, rowsErr)
+	}
+	return shared, err
 }
 
 func sortEach[K comparable](lists map[K][]string) {

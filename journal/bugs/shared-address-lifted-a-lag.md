@@ -12,4 +12,4 @@ Found by: a tester's lead, and then a test.
 
 **Cost.** Such a host must be imported again after its repair. A comparison in which a lack ends opens the forecast's sheets once or twice more.
 
-**Left.** Once an amendment has outdated the summaries, the logs before the newest 32 give only each source's last signal. So an older lack at a shared address is forgotten, unless a lag waits for that resolver by name. `TestAnOldLackOfASharedAddressOutlastsAnAmendment` is expected to fail. Keeping each source's last signal of every set would mend it, but would widen every comparison back to the publication. That was not built.
+**An older lack.** Once an amendment had outdated the summaries, the logs before the newest 32 gave only each source's last signal. So an older lack at a shared address dropped out of the gate's sum, unless a lag waited for that resolver by name. Now a source that several rows share keeps all its days, and the reviewer reads the logs again when those sources change. `TestAnOldLackOfASharedAddressOutlastsAnAmendment` failed before. It costs a pass over the ids in a comparison that reads several older logs. Keeping every source's last signal of each set needs no ids, but was not built: each healthy source lacked the key once, so all would be checked one by one.

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 )
 
 // A List is some signals of one day, as a run keeps them. Its Data is Zstandard, and holds a line for each signal in
@@ -28,14 +29,21 @@ type List struct {
 // listBytes is about the most text in a list.
 const listBytes = 4 << 20
 
-// Join returns the log with the signals of some saved lists. Fresh lists its own that those lack, within some days.
-// Of the days before those it keeps only each source's last, if the lists come from the newest.
-func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, fresh []List, _ error) {
-	r, err := l.readSaved(saved, first)
+// A Past is the days Before one. Of those a log needs only each source's last, since that is the news of its resolver.
+type Past struct {
+	Before Day
+	// Shared has the plain ids of the sources that are several resolvers, and so need all their days.
+	Shared map[string]bool
+}
+
+// Join returns the log with the signals of some saved lists. Fresh lists its own that those lack, from the end of the
+// past up to a day. It keeps no more of the past than is needed, if the lists come from the newest.
+func (l *Log) Join(saved iter.Seq2[List, error], past Past, last Day) (joined *Log, fresh []List, _ error) {
+	r, err := l.readSaved(saved, past)
 	if err != nil {
 		return nil, nil, err
 	}
-	isWithin := func(_ int, signal Signal) bool { return first <= signal.Day && signal.Day <= last }
+	isWithin := func(_ int, signal Signal) bool { return past.Before <= signal.Day && signal.Day <= last }
 	if len(r.lines) == 0 {
 		return l, l.lists(isWithin), nil
 	}
@@ -48,21 +56,15 @@ func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, 
 	return r.finish(), fresh, nil
 }
 
-// With returns the log with the signals of some saved lists. Of all its days before one, it keeps only each source's
-// last. So it makes no difference whether the lists are added one by one.
-func (l *Log) With(saved iter.Seq2[List, error], first Day) (*Log, error) {
-	r, err := l.readSaved(saved, first)
+// With returns the log with the signals of some saved lists. Of all its past it keeps only what is needed. So it makes
+// no difference whether the lists are added one by one.
+func (l *Log) With(saved iter.Seq2[List, error], past Past) (*Log, error) {
+	r, err := l.readSaved(saved, past)
 	if err != nil {
 		return nil, err
 	}
 	r.lines = l.appendLines(r.lines)
-	latest := make([]Day, len(r.Sources))
-	for _, one := range r.lines {
-		if one.Day < first {
-			latest[one.source] = max(latest[one.source], one.Day)
-		}
-	}
-	r.lines = slices.DeleteFunc(r.lines, func(one line) bool { return one.Day < latest[one.source] })
+	r.dropOutdated(0, past, r.dropOutdated(0, past, nil)) // The first pass finds each source's last day.
 	return r.finish(), r.checkSaved()
 }
 
@@ -77,7 +79,7 @@ func (l *Log) appendLines(lines []line) []line {
 }
 
 // readSaved returns a reader with the lines of some lists, which numbers sources and sets as the log does.
-func (l *Log) readSaved(saved iter.Seq2[List, error], first Day) (*reader, error) {
+func (l *Log) readSaved(saved iter.Seq2[List, error], past Past) (*reader, error) {
 	r := l.reopen()
 	var latest []Day
 	for list, err := range saved {
@@ -85,8 +87,8 @@ func (l *Log) readSaved(saved iter.Seq2[List, error], first Day) (*reader, error
 		if err == nil {
 			err = r.readList(list)
 		}
-		if err == nil && list.Day < first {
-			latest = r.dropOutdated(had, latest)
+		if err == nil && list.Day < past.Before {
+			latest = r.dropOutdated(had, past, latest)
 		}
 		if err := cmp.Or(err, r.checkSaved()); err != nil {
 			return nil, err
@@ -103,11 +105,20 @@ func (r *reader) checkSaved() error {
 	return nil
 }
 
-// dropOutdated drops those lines, from one on, that are older than the latest of their source. It updates that.
-func (r *reader) dropOutdated(from int, latest []Day) []Day {
-	latest = append(latest, make([]Day, len(r.Sources)-len(latest))...)
+// dropOutdated drops those lines, from one on, that are older than their source's latest in the past. It updates that.
+func (r *reader) dropOutdated(from int, past Past, latest []Day) []Day {
+	const keepsAll Day = math.MinInt32
+	for _, name := range r.Sources[len(latest):] {
+		if len(past.Shared) > 0 && past.Shared[population.PlainID(name)] {
+			latest = append(latest, keepsAll)
+		} else {
+			latest = append(latest, 0)
+		}
+	}
 	kept := slices.DeleteFunc(r.lines[from:], func(one line) bool {
-		latest[one.source] = max(latest[one.source], one.Day)
+		if one.Day < past.Before && latest[one.source] != keepsAll {
+			latest[one.source] = max(latest[one.source], one.Day)
+		}
 		return one.Day < latest[one.source]
 	})
 	r.lines = r.lines[:from+len(kept)]

@@ -1,7 +1,6 @@
 package observe_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -389,23 +387,27 @@ func TestASignalOfASharedAddressLiftsNoLag(t *testing.T) {
 	}
 }
 
-// Neither lack is a lag by itself.
+// Neither lack is a lag by itself. The neighbour may be registered after the logs have been reviewed.
 func TestAnOldLackOfASharedAddressOutlastsAnAmendment(t *testing.T) {
 	testsize.Long(t)
-	r := newNamed(t, "192.0.2.1/unbound,6000\n192.0.2.1/bind,1\nbank,6000\n")
-	log := "2027-05-14 192.0.2.1 1\n" + day("2027-05-14", 200)
-	for date := range 34 {
-		text := time.Date(2027, 5, 15+date, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
-		log += text + " 192.0.2.1 1,2\n" + day(text, 200)
+	const neighbour = "192.0.2.1/bind,1\n"
+	for _, c := range []struct{ first, later string }{{neighbour, ""}, {"", neighbour}, {"", ""}} {
+		r := newNamed(t, "192.0.2.1/unbound,6000\nbank,6000\n"+c.first)
+		log := "2027-05-14 192.0.2.1 1\n" + day("2027-05-14", 200)
+		for date := range 35 {
+			text := time.Date(2027, 5, 15+date, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+			log += text + " 192.0.2.1 1,2\n" + day(text, 200)
+		}
+		r.save(log)
+		updating("id,users\nbank,6001\n")(r)
+		if got := r.objections(); got != "" {
+			t.Fatalf("%+v: with one lack, %s", c, got)
+		}
+		updating("id,users\nbank,6002\n" + c.later)(r)
+		r.save(june(18, "bank 1"))
+		saved, got, want := r.Compute(t, "r").Signals, r.objections(), c.first+c.later != ""
+		if saved.Lags() != want || strings.Contains(got, "lag the forecast") != want {
+			t.Errorf("%+v: it is saved that %s, and the gate says %q", c, saved, got)
+		}
 	}
-	r.save(log)
-	updating("id,users\nbank,6001\n")(r)
-	r.save(june(18, "bank 1"))
-	var err error
-	if !strings.Contains(r.objections(), "lag the forecast") {
-		err = errForgotten
-	}
-	known.Issue(t, err, errForgotten)
 }
-
-var errForgotten = errors.New("the first lack is forgotten")

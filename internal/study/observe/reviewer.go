@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -95,7 +96,10 @@ func (r *Reviewer) review(ctx context.Context, q Question) (Answer, error) {
 		return Answer{}, err
 	}
 	logs = slices.Concat(recent, c.reachable(logs[len(recent):]))
-	c.log, err = r.joined(ctx, q.Run.Name, logs, c.given.first)
+	past, err := c.pastOf(ctx, logs)
+	if err == nil {
+		c.log, err = r.joined(ctx, q.Run.Name, logs, past)
+	}
 	if err != nil {
 		return Answer{}, err
 	}
@@ -149,28 +153,29 @@ func takeOver[V any](kept *memo.Memo[string, V], run string) (value V, found boo
 	return value, err == nil
 }
 
-// A keptLog has the signals of some saved logs. Of the days before one, it has only each source's last.
+// A keptLog has the signals of some saved logs, as far as they are needed.
 type keptLog struct {
 	*signals.Log
-	of    []journal.SavedLog
-	first signals.Day
+	of   []journal.SavedLog
+	past signals.Past
 }
 
 // joined returns that of some logs, which come from the newest.
 func (r *Reviewer) joined(
-	ctx context.Context, run string, logs []journal.SavedLog, first signals.Day,
+	ctx context.Context, run string, logs []journal.SavedLog, past signals.Past,
 ) (*signals.Log, error) {
 	kept, found := takeOver(r.logs, run)
-	if !found || kept.first > first || len(journal.Without(kept.of, logs)) > 0 {
+	if !found || kept.past.Before > past.Before || !maps.Equal(kept.past.Shared, past.Shared) ||
+		len(journal.Without(kept.of, logs)) > 0 {
 		kept = keptLog{Log: signals.NewBuilder().Log()}
 	}
 	fresh := journal.Without(logs, kept.of)
-	if len(fresh) == 0 && kept.first == first {
+	if len(fresh) == 0 && kept.past.Before == past.Before {
 		return kept.Log, nil
 	}
-	log, err := kept.With(fetch(ctx, r.node, fresh), first)
+	log, err := kept.With(fetch(ctx, r.node, fresh), past)
 	if err == nil {
-		r.logs.Replace(run, keptLog{log, logs, first})
+		r.logs.Replace(run, keptLog{log, logs, past})
 	}
 	return log, err
 }

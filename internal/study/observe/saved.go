@@ -43,7 +43,10 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	}
 	logs := c.reachable(sinceSummary(c.usable(save.history), c.given.first))
 	posted := postedLists(c.log, save.history.Entries)
-	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, newestFirst(logs)), c.given.first, c.given.last)
+	past, err := c.pastOf(ctx, logs)
+	if err == nil {
+		c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, newestFirst(logs)), past, c.given.last)
+	}
 	if err != nil {
 		return save, err
 	}
@@ -65,6 +68,16 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 		c.summed = append(c.summed, c.given.first-1)
 	}
 	return save, nil
+}
+
+// pastOf returns the time before the given days. The shared sources are only looked for if it has several of some logs.
+func (c *comparing) pastOf(ctx context.Context, logs []journal.SavedLog) (past signals.Past, err error) {
+	past.Before = c.given.first
+	isGiven := func(log journal.SavedLog) bool { return signals.DayOf(log.Day) >= past.Before }
+	if len(slices.DeleteFunc(slices.Clone(logs), isGiven)) > 1 {
+		past.Shared, err = c.run.Job.Roster().SharedSources(ctx)
+	}
+	return past, err
 }
 
 func (c *comparing) isAtGate() bool { return c.run.Whole.Actual && c.run.Whole.Approval != "" }
@@ -90,7 +103,7 @@ func (c *comparing) reachable(logs []journal.SavedLog) []journal.SavedLog {
 }
 
 func join(ctx context.Context, blobs jobs.Blobs, logs []journal.SavedLog) (*signals.Log, error) {
-	return signals.NewBuilder().Log().With(fetch(ctx, blobs, logs), 0)
+	return signals.NewBuilder().Log().With(fetch(ctx, blobs, logs), signals.Past{})
 }
 
 // fetch yields some logs. It asks for many at a time, since each request costs a round with the quorum.
