@@ -30,12 +30,25 @@ type signalMatcher struct {
 	pooled   facts.Set
 }
 
+// matcher returns one that has given some newcomers the signals that they have missed, and has made those of their
+// neighbours shared ones.
 func (v *reviser) matcher(ctx context.Context, newcomers map[string]inventory.Row) (*signalMatcher, error) {
 	book, err := v.from.addressBook(ctx, newcomers)
-	return &signalMatcher{
+	m := &signalMatcher{
 		reviser: v, addressBook: book, known: finder{roster: v.from, listed: true},
 		records: recordReader{roster: v.from}, networks: recordReader{roster: v.from},
-	}, err
+	}
+	if err != nil || book.isEmpty() {
+		return m, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(newcomers)) {
+		missed, err := m.missedBy(id)
+		m.add(id, missed, newcomers[id].Origin)
+		if err := cmp.Or(err, m.share(id)); err != nil {
+			return m, err
+		}
+	}
+	return m, nil
 }
 
 // matchSignals hands each dated signal to all the resolvers of its source, and to its prefix unless more is known of
@@ -54,10 +67,7 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 		return nil
 	}
 	m, err := v.matcher(ctx, newcomers)
-	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 && !slices.ContainsFunc(v.news, isRespelt) {
-		return err
-	}
-	if err := m.welcome(); err != nil {
+	if err != nil || m.isEmpty() && !slices.ContainsFunc(v.news, isRespelt) {
 		return err
 	}
 	for i := range v.news {
@@ -94,32 +104,21 @@ func sharesSignals(id string) *fault.Error {
 	return fault.BadInputf("%s shares its source's signals with another row", input.Quote(id))
 }
 
-// welcome gives the newcomers the signals that they have missed, and makes those of their neighbours shared ones.
-func (m *signalMatcher) welcome() error {
-	for _, id := range slices.Sorted(maps.Keys(m.newcomers)) {
-		missed, err := m.missedBy(id)
-		if err != nil {
-			return err
-		}
-		m.copy(new(m.newcomers[id]), id, missed)
-		if err := m.share(id); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // checkNewcomers refuses a whole new population if a resolver that it adds would need signals that this one has.
 func (r *Roster) checkNewcomers(ctx context.Context, next *Roster) error {
+	own, ownErr := r.addressBook(ctx, nil)
+	theirs, err := next.addressBook(ctx, nil)
+	if err := cmp.Or(ownErr, err); err != nil || own.isEmpty() && theirs.isEmpty() {
+		return err
+	}
 	var mutex sync.Mutex
 	newcomers := map[string]inventory.Row{}
-	err := parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
+	err = parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
 		ours := excerpt{roster: r}
 		return next.eachRecord(span{i, i + 1}, func(id string, record facts.Record) error {
 			known, err := ours.record(id)
 			if !known.Exists() && !record.IsOnlySignals() {
 				row := copyOf(strings.Clone(id), record, 0)
-				row.File = 1 // A row of no file is a retraction.
 				mutex.Lock()
 				defer mutex.Unlock()
 				newcomers[row.ID] = row
@@ -131,10 +130,6 @@ func (r *Roster) checkNewcomers(ctx context.Context, next *Roster) error {
 		return err
 	}
 	m, err := (&reviser{from: r}).matcher(ctx, newcomers)
-	if err != nil || len(m.bySource)+len(m.byPrefix) == 0 {
-		return err
-	}
-	err = m.welcome()
 	if row, found := m.firstWithKeys(); found && err == nil {
 		return sharesSignals(row.ID).WithFix("add the new rows with --update first")
 	}
@@ -292,7 +287,7 @@ func (m *signalMatcher) share(newcomer string) error {
 			}
 		}
 		if !slices.Equal(had, kept) {
-			m.copy(new(m.newcomers[newcomer]), id, heard)
+			m.add(id, heard, m.newcomers[newcomer].Origin)
 		}
 	}
 	return err
@@ -332,16 +327,22 @@ func (m *signalMatcher) readerOf(id string) *recordReader {
 	return &m.records
 }
 
-// copy adds rows with some signals, as if they stood where another does, but after a newcomer's own.
+// copy adds or retracts some signals as a row does. They stand where that does, but after a newcomer's own.
 func (m *signalMatcher) copy(like *inventory.Row, id string, signals facts.Set) {
-	origin := like.Origin
-	if first, isNew := m.newcomers[id]; isNew && !m.retracts(like) {
-		origin = first.Origin
+	if !m.retracts(like) {
+		m.add(id, signals, cmp.Or(m.newcomers[id].Origin, like.Origin))
+		return
 	}
 	for _, cells := range m.from.world.SignalRows(signals) {
-		if row := signalRow(id, &cells, origin); !m.retracts(like) || m.readerOf(id).canRetract(id, &row) {
+		if row := signalRow(id, &cells, like.Origin); m.readerOf(id).canRetract(id, &row) {
 			m.copies = append(m.copies, row)
 		}
+	}
+}
+
+func (m *signalMatcher) add(id string, signals facts.Set, origin inventory.Origin) {
+	for _, cells := range m.from.world.SignalRows(signals) {
+		m.copies = append(m.copies, signalRow(id, &cells, origin))
 	}
 }
 
