@@ -212,8 +212,8 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	}
 	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
 	for _, c := range append(commands, journal.Command{ShutOut: missed}) {
-		c.Format, c.Actor, c.Note = format, r.Actor, r.Note
-		c.At = time.Now().UTC().Truncate(time.Millisecond)
+		c.Actor, c.Note = r.Actor, r.Note
+		c.Format, c.At = format, time.Now().UTC().Truncate(time.Millisecond)
 		data, err := json.Marshal(c)
 		if err != nil {
 			return nil, err

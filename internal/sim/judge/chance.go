@@ -48,15 +48,17 @@ func (f *Frame) WithChance(t, drift *Tally, c Chance) *report.Limit {
 		return max(drifted, min(max(drifted, 0)+spread(users, squares, t.Users), spared))
 	}
 	var more Tally
-	drifted, users, squares := f.levelsOf(drift), f.levelsOf(c.Users), f.levelsOf(c.Squares)
+	drifted := f.levelsOf(drift)
+	users, squares := f.levelsOf(c.Users), f.levelsOf(c.Squares)
 	spared, unexposed := f.spared(t, c)
 	for from := f.phase.From; from < f.phase.To; {
 		to := min(drifted[0].to, spared[0].to, users[0].to, squares[0].to)
 		if n := together(drifted[0].users, users[0].users, squares[0].users, spared[0].users); n > 0 {
 			more.AddDoubts(f, []keyset.Span{{From: from, To: to}}, n)
 		}
-		drifted, users, squares = after(drifted, to), after(users, to), after(squares, to)
-		from, spared = to, after(spared, to)
+		users, squares = after(users, to), after(squares, to)
+		drifted, spared = after(drifted, to), after(spared, to)
+		from = to
 	}
 	more.exposure.UsersUnknown = together(
 		drift.exposure.UsersUnknown, c.Users.exposure.UsersUnknown, c.Squares.exposure.UsersUnknown, unexposed)
