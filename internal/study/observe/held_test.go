@@ -405,7 +405,8 @@ func TestAnOldLackOfASharedAddressOutlastsAnAmendment(t *testing.T) {
 		}
 		updating("id,users\nbank,6002\n" + c.later)(r)
 		r.save(june(18, "bank 1"))
-		saved, got, want := r.Compute(t, "r").Signals, r.objections(), c.first+c.later != ""
+		saved, got := r.Compute(t, "r").Signals, r.objections()
+		want := c.first+c.later != ""
 		if saved.Lags() != want || strings.Contains(got, "lag the forecast") != want {
 			t.Errorf("%+v: it is saved that %s, and the gate says %q", c, saved, got)
 		}
