@@ -908,6 +908,7 @@ The code took for granted that a file is sound, that there is room, or that its 
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [follower-without-room-took-no-checkpoint](follower-without-room-took-no-checkpoint.md) | A follower without room took no checkpoint, however small |
 | [full-disk-stopped-the-journal](full-disk-stopped-the-journal.md) | A full disk stopped the journal for good |
+| [full-replica-stayed-full](full-replica-stayed-full.md) | A refused upload took the room that a deletion had made |
 | [full-journal-refused-delete](full-journal-refused-delete.md) | A full journal refused the deletion that would make room |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
 | [hung-disk-passes-for-healthy](hung-disk-passes-for-healthy.md) | A replica whose disk hung went on saying that it was healthy, and the leader |
@@ -999,7 +1000,6 @@ These share no cause with many others: an overflow, an index out of range, a cas
 
 | File | Bug |
 |---|---|
-| [full-replica-stayed-full](full-replica-stayed-full.md) | A full replica went on refusing writes (open) |
 | [amended-forecast-ended-every-replica](amended-forecast-ended-every-replica.md) | An amendment of a forecast's branch ended every replica for good |
 | [churn-had-everybody-cast-again](churn-had-everybody-cast-again.md) | Churn had everybody cast again |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |

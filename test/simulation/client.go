@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -59,7 +60,7 @@ func (r *replicaNode) propose(command journal.Command, w *write, answer func(jou
 func (c *client) putBlob(blob []byte, done func(any, error)) {
 	call(c, func(r *replicaNode, answer func(any, error)) {
 		c.cluster.audit.blobOffered(blob)
-		r.core.PutBlob(blob, func(_ any, err error) {
+		r.core.PutBlob(context.Background(), blob, func(_ any, err error) {
 			if err == nil {
 				c.cluster.audit.blobSaved(blob)
 			}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -163,7 +164,7 @@ func (c *cluster) demandHeadway() {
 func (r *replicaNode) probe(saved func()) {
 	r.handle(r.life, func() {
 		r.use(func() {
-			r.core.PutBlob(make([]byte, 2*smallMessage), func(_ any, err error) {
+			r.core.PutBlob(context.Background(), make([]byte, 2*smallMessage), func(_ any, err error) {
 				if err == nil {
 					r.counts["headway"]++
 					saved()

@@ -71,25 +71,39 @@ func (c *Core) wantCheckpoint() {
 }
 
 func (c *Core) checkpointIfDue() {
-	c.saving.checkpointWanted = false
-	if c.download != nil {
-		return // A checkpoint could delete blobs that the download has declined or brought.
-	}
+	s := &c.saving
+	s.checkpointWanted = false
 	c.store.backups = slices.DeleteFunc(c.store.backups, func(ctx context.Context) bool { return ctx.Err() != nil })
+	if s.deadline == 0 && c.checkpointMakesRoom() {
+		s.deadline = c.ticks + graceTicks
+	}
+	overdue := s.deadline != 0 && c.ticks >= s.deadline
+	if overdue && !s.installing() {
+		c.download = nil
+	}
+	// A checkpoint could delete blobs that a download has declined or brought.
+	if c.download == nil && (overdue || c.checkpointIsDue()) {
+		c.checkpoint()
+	}
+}
+
+// checkpointIsDue lets backups and transfers go first.
+func (c *Core) checkpointIsDue() bool {
+	entries, bytes := int(c.applied-c.store.checkpoint.Index), c.store.appliedBytes
 	stretch := 1
 	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 && !p.full }) {
 		stretch = transferStretch
 	}
-	entries := int(c.applied - c.store.checkpoint.Index)
-	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
-		entries > 0 && (stretch == 1 && c.store.freed || c.needsLogsRoom())
-	if due && (len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, c.pulls)) {
-		due = c.store.appliedBytes+entries*entryOverhead >= max(c.cfg.MostLogBytes, transferStretch*checkpointBytes)
+	switch {
+	case c.store.roster.Version > c.store.savedRoster.Version: // A newcomer takes only one that lists it.
+		return true
+	case len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, c.pulls):
+		if bytes+entries*entryOverhead < max(c.cfg.MostLogBytes, transferStretch*checkpointBytes) {
+			return false
+		}
 	}
-	due = due || c.store.roster.Version > c.store.savedRoster.Version // A newcomer takes only one that lists it.
-	if due {
-		c.checkpoint()
-	}
+	return entries >= stretch*c.cfg.CheckpointEvery || bytes >= stretch*checkpointBytes ||
+		entries > 0 && (stretch == 1 && c.store.freed || c.isFull() || c.room < bytes)
 }
 
 // checkpoint has the machine encode its changes aside. Meanwhile nothing is applied, and the disk counts as busy.
@@ -121,7 +135,7 @@ func (c *Core) writeCheckpoint() {
 	freed := c.store.freed
 	c.store.freed, c.saving.checkpointing = false, true
 	c.write(change.batch, func(ok bool) {
-		c.saving.checkpointing = false
+		c.saving.checkpointing, c.saving.deadline = false, 0
 		if !ok {
 			c.store.freed = c.store.freed || freed
 			if freed && !c.store.droppedAhead {
@@ -149,9 +163,6 @@ func (c *Core) tidy(deletions []disk.Record, shrink bool) {
 		}
 	})
 }
-
-// needsLogsRoom reports whether the disk is so full that it cannot spare what the log takes.
-func (c *Core) needsLogsRoom() bool { return c.diskFull || c.cramped || c.room < c.store.appliedBytes }
 
 // pulls reports whether a peer is getting on with the checkpoint, or with the long log that has grown behind it.
 func (c *Core) pulls(p *peer) bool {
@@ -425,6 +436,7 @@ func (c *Core) installation(hard *raftpb.HardState, d *download) (_ update, rest
 	}
 	return update{change.batch, func() error {
 		c.download, c.store.state = nil, state
+		c.saving.deadline = 0
 		c.applied, c.appliedTerm = at.Index, at.Term
 		if err := change.done(); err != nil {
 			return err

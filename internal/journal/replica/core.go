@@ -203,7 +203,7 @@ func (c *Core) Status() Status {
 	default:
 		s.Leader, s.OlderLeader = c.peer(state.Lead).name, c.hasOlderLeader()
 	}
-	if c.diskFull || c.cramped {
+	if c.isFull() {
 		s.DiskError = disk.ErrFull.Error()
 	} else if c.writingTicks() == stuckTicks {
 		s.DiskError = silentDisk(time.Duration(c.ticks-c.saving.began) * TickInterval)
@@ -222,6 +222,7 @@ func (c *Core) Tick() {
 	}
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()
+		c.wantCheckpoint() // One may have been put off, and Raft have nothing more to say.
 	}
 	c.lookForRoom(1)
 	c.watchHeadway()

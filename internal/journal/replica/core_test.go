@@ -98,7 +98,7 @@ func TestAnOldDiskIsNotSentTheBlobsItHas(t *testing.T) {
 		if i == 500 {
 			old = s.actors["C"].disk.Clone()
 		}
-		s.actors["A"].PutBlob(blob, func(_ any, err error) { check(t, err) })
+		s.actors["A"].PutBlob(t.Context(), blob, func(_ any, err error) { check(t, err) })
 		s.pass(1, "A", "ABC")
 	}
 	s.boot("C", old)

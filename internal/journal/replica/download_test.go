@@ -14,7 +14,7 @@ import (
 
 func (s *script) put(among string, blobs ...[]byte) {
 	for _, blob := range blobs {
-		s.actors["A"].PutBlob(blob, func(any, error) {})
+		s.actors["A"].PutBlob(s.t.Context(), blob, func(any, error) {})
 	}
 	check(s.t, s.actors["A"].Flush())
 	s.deliver(among)

@@ -158,7 +158,7 @@ func (c *Core) able(p *peer) bool {
 func (c *Core) answers(p *peer) bool { return c.ticks-p.standing.answered < liveTicks+2*c.tripTicks() }
 
 // ableItself is able for the leader's own disk.
-func (c *Core) ableItself() bool { return !c.cramped && !c.diskFull && c.writingTicks() < stuckTicks }
+func (c *Core) ableItself() bool { return !c.isFull() && c.writingTicks() < stuckTicks }
 
 // awaitsRollCall reports whether a replica that seems able has yet to show it, by saving the entry before a change.
 // The leader is one of them. Once it has applied that entry, its state also has all that was confirmed before.

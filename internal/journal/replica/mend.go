@@ -172,7 +172,8 @@ func (c *Core) resend(hash [32]byte) {
 		return
 	}
 	resending[hash] = len(blob)
-	c.PutBlob(blob, func(any, error) { delete(resending, hash) }) // After a failure, the next survey tries again.
+	// After a failure, the next survey tries again.
+	c.propose(blobEntry, blob, func(any, error) { delete(resending, hash) })
 }
 
 func (c *Core) stopOnDamage(err error) {

@@ -149,7 +149,7 @@ func (c *Core) addressed(to *peer, m Message, pledge uint64) Message {
 	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster, writeTicks: uint64(c.saving.took)}
 	own.poll, own.room = c.pollWordFor(to), c.toldRoom()
 	own.pledge = pledge
-	if c.diskFull || c.cramped {
+	if c.isFull() {
 		own.full = 1
 	}
 	m.Tag = own.encode()

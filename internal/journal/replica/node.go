@@ -372,7 +372,7 @@ func (n *Node) call(ctx context.Context, request func(c *Core, done func(any, er
 		case a := <-answers:
 			return a.value, a.err
 		case <-ctx.Done():
-			return nil, fault.Unavailablef("the journal did not answer: %w", ctx.Err())
+			return nil, noAnswer(ctx.Err())
 		case <-n.done:
 			return nil, n.stopped()
 		}
@@ -419,7 +419,7 @@ func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
 		if err != nil {
 			return err
 		}
-		_, err = n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blobs[i], done) })
+		_, err = n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(ctx, blobs[i], done) })
 		leave(err)
 		return err
 	})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -49,12 +50,23 @@ type proposal struct {
 	sent   lastSent
 	since  int // the tick at which it was made, or at which one ahead of it was last applied
 	done   func(any, error)
+	// gone returns an error once nobody waits for a blob any more. It is nil for other kinds.
+	gone func() error
 }
 
 // waited counts the ticks from a given one that neither the proposal's size nor the queue ahead explains.
 func (p *proposal) waited(from, now int) int {
 	return now - max(from, p.since) - len(p.data)/bytesPerTick
 }
+
+func (p *proposal) abandoned() error {
+	if p.gone == nil || p.gone() == nil {
+		return nil
+	}
+	return noAnswer(p.gone())
+}
+
+func noAnswer(cause error) error { return fault.Unavailablef("the journal did not answer: %w", cause) }
 
 // read waits until this replica has applied all that was committed when the read began.
 type read struct {
@@ -86,19 +98,25 @@ type admitted struct {
 func (c *Core) Propose(command []byte, done func(any, error)) { c.propose(commandEntry, command, done) }
 
 // PutBlob is like Propose, but stores the bytes under their SHA-256 hash, for Blob.
-func (c *Core) PutBlob(blob []byte, done func(any, error)) { c.propose(blobEntry, blob, done) }
+// Once ctx has ended it is not sent again, or else a refused upload would take the room that a deletion then makes.
+func (c *Core) PutBlob(ctx context.Context, blob []byte, done func(any, error)) {
+	if p := c.propose(blobEntry, blob, done); p != nil {
+		p.gone = ctx.Err
+	}
+}
 
-func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
+// propose returns nil if it has refused.
+func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) *proposal {
 	if len(body) > MaxCommand {
 		done(nil, fault.BadInputf("a journal entry of %d bytes is over the limit of %d MiB", len(body), MaxCommand>>20))
-		return
+		return nil
 	}
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
 	if err := c.checkRoom(kind, body); err != nil {
 		done(nil, err)
-		return
+		return nil
 	}
-	c.enqueue(kind, body, done)
+	return c.enqueue(kind, body, done)
 }
 
 func (c *Core) refusal(cause error) error {
@@ -106,11 +124,13 @@ func (c *Core) refusal(cause error) error {
 		WithFix("free some space and try again")
 }
 
-func (c *Core) enqueue(kind entryKind, body []byte, done func(any, error)) {
+func (c *Core) enqueue(kind entryKind, body []byte, done func(any, error)) *proposal {
 	r := &c.requests
 	r.serial++
 	data := entry{kind: kind, boot: c.boot, serial: r.serial, body: body}.encode()
-	r.proposals = append(r.proposals, &proposal{serial: r.serial, kind: kind, data: data, since: c.ticks, done: done})
+	p := &proposal{serial: r.serial, kind: kind, data: data, since: c.ticks, done: done}
+	r.proposals = append(r.proposals, p)
+	return p
 }
 
 // Barrier calls done once the state machine reflects every command that was acknowledged,
@@ -128,6 +148,7 @@ func (c *Core) Barrier(done func(error)) {
 
 // submitRequests sends the leader each request that it may not have.
 func (c *Core) submitRequests() {
+	c.failProposals((*proposal).abandoned)
 	c.mark()
 	held := c.declineForOlderPeer()
 	state := c.raft.BasicStatus()

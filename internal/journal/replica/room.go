@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,10 @@ import (
 //      A deletion needs none.
 //  24. A replica saves no such entry without room, unless the others may need it for a majority.
 //  25. A replica without room is offered the checkpoint, since the log may be full of what has been deleted.
+//  27. Nothing puts off a checkpoint that makes needed room for longer than graceTicks.
+
+// graceTicks lets a backup or a transfer end first, unless it is long or stuck.
+const graceTicks = 10 * greetingTicks
 
 // plenty is the room from which a replica no longer tells its peers how much it has.
 const plenty = 1 << 30
@@ -32,6 +37,8 @@ type space struct {
 	// underWay is the size of the entries that it has appended as the leader, and not yet applied.
 	underWay int
 }
+
+func (s *space) isFull() bool { return s.diskFull || s.cramped }
 
 // lookForRoom follows each tick and each write, and precedes a proposal of some size.
 func (c *Core) lookForRoom(size int) {
@@ -179,6 +186,14 @@ func (c *Core) skipLogFor(p *peer) {
 		s.earlier = nil
 		c.stopOn(s.Compact(s.checkpoint.Index))
 	}
+}
+
+// checkpointMakesRoom is the condition of point 27. A backup gives way only to a deletion, since a full disk must not
+// prevent it.
+func (c *Core) checkpointMakesRoom() bool {
+	s := c.store
+	short := c.room < MaxCommand || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.full && c.hears(p) })
+	return c.applied > s.checkpoint.Index && (s.freed && short || c.isFull() && len(s.backups) == 0)
 }
 
 // dropAhead follows a checkpoint that did not fit. It deletes the blobs which that would have, since no command

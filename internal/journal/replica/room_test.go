@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"strings"
@@ -14,14 +15,19 @@ import (
 
 // upload proposes all the blobs at once, and returns the command that drops them.
 func (s *script) upload(name string, blobs [][]byte, among string) (answers []*answer, drop string) {
+	answers, drop = s.beginUpload(s.t.Context(), name, blobs)
+	s.run(among)
+	return answers, drop
+}
+
+func (s *script) beginUpload(ctx context.Context, name string, blobs [][]byte) (answers []*answer, drop string) {
 	drop = "drop "
 	for _, blob := range blobs {
 		a, hash := &answer{}, sha256.Sum256(blob)
-		s.actors[name].PutBlob(blob, func(_ any, err error) { *a = answer{err == nil, err} })
+		s.actors[name].PutBlob(ctx, blob, func(_ any, err error) { *a = answer{err == nil, err} })
 		answers, drop = append(answers, a), drop+string(hash[:])
 	}
 	check(s.t, s.actors[name].Flush())
-	s.run(among)
 	return answers, drop
 }
 

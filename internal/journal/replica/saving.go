@@ -36,6 +36,7 @@ type saving struct {
 	choresTurn       bool
 	checkpointWanted bool // a chore will see whether one is due
 	checkpointing    bool
+	deadline         int // the tick at which point 27 has one taken, or 0
 	// While encoding, the machine is putting its changes into records, and unapplied holds Raft's MsgStorageApply.
 	encoding  bool
 	unapplied []*raftpb.Message

@@ -68,7 +68,9 @@ func newScriptWith(t *testing.T, names string, adjust func(*replica.CoreConfig))
 	for _, name := range s.members {
 		s.boot(name, disk.NewMemory())
 	}
-	s.mustElect(s.members[0], names)
+	if len(names) > 1 { // A lone one stands at its first write.
+		s.mustElect(s.members[0], names)
+	}
 	return s
 }
 

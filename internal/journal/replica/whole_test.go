@@ -315,10 +315,10 @@ func (w *world) request() {
 		r.core.Propose(fmt.Appendf(nil, "drop %d %d", first, first+1+w.random.IntN(w.blobs)), ignore)
 	case large && w.oneIn(25):
 		for i := range w.random.IntN(w.blobs) {
-			r.core.PutBlob(numberedBlob((first+i)%w.blobs), ignore)
+			r.core.PutBlob(context.Background(), numberedBlob((first+i)%w.blobs), ignore)
 		}
 	default:
-		r.core.PutBlob(numberedBlob(first), ignore)
+		r.core.PutBlob(context.Background(), numberedBlob(first), ignore)
 	}
 	w.flush(r)
 }
