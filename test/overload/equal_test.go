@@ -182,6 +182,7 @@ func judgePlainly(t *testing.T, job rehearsal, o *reference.Outcome) (phases []r
 		if err := job.Uncover(t.Context(), job.stored, &drawn, accounts); err != nil {
 			t.Fatal(err)
 		}
+		resolver.Splice(accounts) // A forecast counts only before its date.
 		var failures [][]verdict.Failure
 		for _, account := range accounts {
 			failures = append(failures, account.Failures)
