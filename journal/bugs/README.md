@@ -95,6 +95,7 @@ A list said which cases need care, and whatever it forgot passed as harmless. Th
 | [denial-arrived-without-tcp](denial-arrived-without-tcp.md) | A truncated denial arrived from a root without TCP |
 | [denial-hung-at-one-site](denial-hung-at-one-site.md) | A denial hung at one site without TCP |
 | [doubt-about-a-stolen-key-was-lost](doubt-about-a-stolen-key-was-lost.md) | Doubt about a stolen key was lost |
+| [excepted-algorithm-hid-a-stale-anchor](excepted-algorithm-hid-a-stale-anchor.md) | An excepted algorithm hid a stale anchor, and an excepted lack of the key still hides overload |
 | [excepted-fault-hid-the-root](excepted-fault-hid-the-root.md) | An excepted fault hid harm from the root and from caches |
 | [excepted-silence-hid-a-fault](excepted-silence-hid-a-fault.md) | An excepted outage hid a fault that only a reply would show |
 | [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |

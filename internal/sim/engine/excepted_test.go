@@ -1,12 +1,15 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -111,6 +114,56 @@ func TestAnExceptedFaultOfAResolverHidesNoOtherOfItsOwn(t *testing.T) {
 			t.Errorf("%+v: the decision is %s", c, got)
 		}
 	}
+}
+
+func TestNoExceptedLimitOfAProgramHidesALackOfTheKey(t *testing.T) {
+	const planText = `start: 2027-01-01
+end: 90d
+zone:
+  {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d,
+   zsk: [{algorithm: RSASHA256, until: 70d, published_until: 60d}, {algorithm: ED448, from: 1d}]}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: ED448}}
+initial: {publish: [A], sign: [A]}
+limits: {users_failing: 1%, except: [unsupported-algorithm, too-many-anchors]}
+steps: [{id: publish, at: 10d, publish: [B], sign: [A, B]}, {id: switch, at: 60d, sign: [B], remove: [A]}]`
+	for _, limit := range []string{"algorithms: [RSASHA256]", "most_anchors: 1"} {
+		for fields, want := range map[string]report.Decision{
+			"updates: manual, anchors: [A, B]":     report.Go,
+			"anchors: [A, other]":                  report.Go,
+			"updates: manual, anchors: [A, other]": report.NoGo,
+			"anchors: [A, other], born: 45d":       report.NoGo,
+		} {
+			p, pop := populationtest.Case{Plan: planText, Groups: fmt.Sprintf(
+				"profiles: {box: {base: knot, %s}}\ngroups: [{name: h, count: 9, software: box, %s}]", limit, fields,
+			)}.Load(t)
+			if got := run(t, newJob(t, p, pop, 1))[2]; got.Decision != want || got.Fails != 9 {
+				t.Errorf("with %s and %s, %d fail. %s", limit, fields, got.Fails, got.Reason())
+			}
+		}
+	}
+}
+
+// A resolver that lacks the key keeps that cause under overload, and its twin lacks the key as well.
+func TestAnExceptedLackOfTheKeyHidesNoOverload(t *testing.T) {
+	decision := func(anchors string) report.Decision {
+		p, pop := populationtest.Case{Plan: `start: 2027-01-01
+end: 80d
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a, changes: [{at: 70d, udp_per_second: 0, tcp_per_second: 0}]}]
+limits: {users_failing: 1%, except: [stale-anchor]}
+steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`,
+			Groups: "groups: [{name: h, count: 1, software: knot, updates: manual, anchors: [" + anchors + "]}]",
+		}.Load(t)
+		return run(t, newJob(t, p, pop, 1))[2].Decision
+	}
+	var wrong error
+	expected := errors.New("the excepted fault makes a go")
+	if decision("A, B") == report.NoGo && decision("A") == report.Go {
+		wrong = expected
+	}
+	known.Issue(t, wrong, expected)
 }
 
 func TestOneReasonForLackingAKeyHidesNoOther(t *testing.T) {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -174,6 +176,9 @@ func planWithout(causes verdict.CauseSet, p *plan.Plan) (_ *plan.Plan, differs b
 // behaviourWithout returns one that lacks its own faults behind some causes.
 func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour) *population.Behaviour {
 	return b.Altered(func(b *population.Behaviour) {
+		if causes&ofTheProgram != 0 {
+			b.Profile = j.soundProfile(b.Profile)
+		}
 		if causes.Has(verdict.ClockError) {
 			b.ClockOffset, b.ClockDriftPPB = 0, 0
 		}
@@ -200,6 +205,22 @@ func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour)
 			})
 		}
 	})
+}
+
+var ofTheProgram = verdict.SetOf(verdict.UnsupportedAlgorithm, verdict.TooManyAnchors)
+
+// soundProfile returns one that lacks the excepted faults. It is kept, since only those with one profile share a class.
+func (j *Job) soundProfile(p *profile.Profile) *profile.Profile {
+	return must.Have(j.soundProfiles.Get(p, func() (*profile.Profile, error) {
+		sound := *p
+		if j.Excepted().Has(verdict.UnsupportedAlgorithm) {
+			sound.Algorithms, sound.NeedsEveryAlgorithm = ^profile.Algorithms(0), false
+		}
+		if j.Excepted().Has(verdict.TooManyAnchors) {
+			sound.MostAnchors = 0
+		}
+		return &sound, nil
+	}))
 }
 
 // cacheWithout returns a cache's behaviour that does not fail its clients with some causes.
