@@ -202,6 +202,28 @@ func TestTwoRestoresOfOneBackupShareNoSealOfALaterStep(t *testing.T) {
 	}
 }
 
+// The record is younger than what was kept and is registered again, or the last release's format has the recovery.
+func TestNoSealComesBackAfterAGapThatTheRecordDidNotSee(t *testing.T) {
+	sealAfter := func(site string, gaps ...journal.Command) string {
+		s := newStored(t)
+		for _, gap := range gaps {
+			must.Have(rollover{s.Ledger, gap.Format}.apply(gap))
+		}
+		s.restart(t)
+		r := rollover{s.Ledger, journal.CommandFormat}.begin("revoke!")
+		r.sealAll(report.Go)
+		return r.sealAfterDeparture(site)
+	}
+	for _, gap := range []journal.Command{
+		{Format: journal.CommandFormat, Recover: true}, {Format: journal.CommandFormat - 1, Recover: true},
+		{Format: journal.CommandFormat, Restored: true},
+	} {
+		if sealAfter("north") == sealAfter("south", gap) {
+			t.Errorf("after %+v, another finding has the seal of the lost one", gap)
+		}
+	}
+}
+
 func TestARecoveryPassesOverTheEraOfOneThatItsLogLacks(t *testing.T) {
 	eraAfter := func(recoveries ...int) uint64 {
 		r := newGuarded(report.Go)

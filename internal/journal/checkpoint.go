@@ -18,6 +18,7 @@ import (
 const (
 	formatKey         = "format"
 	versionKey        = "version"
+	restoredKey       = "restored"
 	forgottenKey      = "forgotten"
 	forgottenIDsKey   = "forgotten-ids"
 	forgottenIDPrefix = "forgotten-id/" // fingerprints of request ids
@@ -47,6 +48,9 @@ func (l *Ledger) putChanges() {
 	if l.format >= formatDatedReceipts {
 		l.records.Put(versionKey, mustEncode(l.version))
 		l.records.Put(forgottenKey, mustEncode(l.forgotten.before))
+	}
+	if l.isRestored {
+		l.records.Put(restoredKey, mustEncode(true))
 	}
 	for key := range l.dirty {
 		l.records.Put(key, l.record(key))
@@ -126,6 +130,8 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 		return err
 	case key == versionKey:
 		return json.Unmarshal(value, &l.version)
+	case key == restoredKey:
+		l.isRestored = true
 	case key == forgottenKey:
 		return json.Unmarshal(value, &l.forgotten.before)
 	case key == forgottenIDsKey:

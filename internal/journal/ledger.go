@@ -53,6 +53,8 @@ type contents struct {
 	revocations map[string]Revocation
 	// format is that of the newest kind of command applied so far.
 	format int
+	// isRestored is set in a journal that was made from a backup.
+	isRestored bool
 	// dirty holds the keys of the records that changed since the last checkpoint.
 	dirty map[string]bool
 }
@@ -130,10 +132,8 @@ func (l *Ledger) decide(c Command) Outcome {
 	if c.ShutOut != nil {
 		return Outcome{Err: l.shutOut(c)}
 	}
-	if c.Restored || c.Recover {
-		l.noteGaps(c)
-	}
 	if c.Restored {
+		l.isRestored = l.isRestored || c.Format >= formatGaps
 		l.voidApprovalsUnless(func(Entry) bool { return false }, c)
 		return Outcome{}
 	}
@@ -225,7 +225,7 @@ func (l *Ledger) apply(c Command) error {
 func (l *Ledger) run(name string) *runRecord {
 	b := l.peek(name)
 	if b != nil {
-		l.active[name] = b
+		l.active[name], b.isAfterGap = b, l.hasGap()
 	}
 	return b
 }

@@ -13,11 +13,12 @@ import (
 type sealState struct {
 	// Revisions counts the changes that have given a real rollover a new seal.
 	Revisions int `json:"revisions,omitempty"`
-	// Gaps counts the recoveries and restores. A history that they lost, or another restore of the same backup, may
-	// have counted alike. So after one, RevisedAt takes the count's place: the run's head at its last change or step.
-	Gaps      int     `json:"gaps,omitempty"`
+	// RevisedAt takes the count's place after a recovery or a restore, since a history that was lost, or another restore
+	// of the same backup, may have counted alike. It is the run's head at its last change or step.
 	RevisedAt string  `json:"revised_at,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
+	// isAfterGap is what Ledger.hasGap said when a command took the run up.
+	isAfterGap bool
 }
 
 // revision names the last change of the seal, or is "0".
@@ -26,15 +27,8 @@ func (s sealState) revision() string { return cmp.Or(s.RevisedAt, strconv.Itoa(s
 // formatGaps gives no seal that a run may have had in the entries that a recovery or a restore has lost.
 const formatGaps = 8
 
-// noteGaps follows a recovery or a restore.
-func (l *Ledger) noteGaps(c Command) {
-	for _, name := range l.namedRuns() {
-		if b := l.run(name); b != nil && b.Actual && c.Format >= formatGaps {
-			b.Gaps++
-			l.dirty[runPrefix+name] = true
-		}
-	}
-}
+// hasGap reports whether the journal has been recovered or restored. That may have lost whole runs too.
+func (l *Ledger) hasGap() bool { return l.format >= formatGaps && (l.isRestored || Era(l.version) > 0) }
 
 // revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
 func (b *runRecord) revise(c Command) {
@@ -54,7 +48,7 @@ func (b *runRecord) beginGateLog() {
 }
 
 func (b *runRecord) noteHead() {
-	if b.Gaps > 0 {
+	if b.isAfterGap && b.Actual {
 		b.RevisedAt = b.Head
 	}
 }

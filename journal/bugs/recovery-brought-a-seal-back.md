@@ -15,10 +15,10 @@
 | Take the head only at the first change | Not built. Two restores may begin with the same change, and part later. |
 | Always take the head | Rejected. It has the times of the entries, and a run under faults must have the seal of a calm one. |
 
-**Wrong guess.** The head was first rejected because a dry run could not foretell it. No dry run shows a later seal.
+**Wrong guesses.** At first only the runs that a recovery found were marked. A tester got the seal back in a record that was registered again, and after a recovery in the last release's format. So the ledger itself now knows that it has had a gap. The head was first rejected because a dry run could not foretell it. No dry run shows a later seal.
 
-**Versions** had the same fault, which was only read: the ledger counted the recoveries in its own log. The command now has the cluster's count, and the versions pass over so many eras. A log would have to lack two recoveries for one to recur. A recovery in the middle of an upgrade still goes by the last release's rules.
+**Versions** had the same fault, which was only read: the ledger counted the recoveries in its own log. The command now has the cluster's count, and the versions pass over so many eras. A log would have to lack two recoveries for one to recur. A recovery in the middle of an upgrade still counts by the last release's rule.
 
-**Tests.** `TestNoSealComesBackAfterItsFindingWasLost`, `TestTwoRestoresOfOneBackupShareNoLaterSeal`, `TestTwoRestoresOfOneBackupShareNoSealOfALaterStep` and `TestARecoveryPassesOverTheEraOfOneThatItsLogLacks`, each seen to fail before.
+**Tests.** `TestNoSealComesBackAfterItsFindingWasLost`, `TestTwoRestoresOfOneBackupShareNoLaterSeal`, `TestTwoRestoresOfOneBackupShareNoSealOfALaterStep`, `TestNoSealComesBackAfterAGapThatTheRecordDidNotSee` and `TestARecoveryPassesOverTheEraOfOneThatItsLogLacks`, each seen to fail before.
 
 **Cost.** None.
