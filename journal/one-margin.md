@@ -27,7 +27,7 @@
 
 **Strangers.** A jumping source that is not registered counts with [the mean at its most](bugs/newcomers-hid-a-strangers-jump.md).
 
-**Left open.** A lack is held against the first seed's forecast alone. The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80. After [the rule for jumps](one-rule-for-jumps.md) it passed 2,000 more from seed 50,000. Seed 51,150 was left out: one row of its update is the sum of the others, which is refused as a row of totals. The healthy two years passed on three replicas with weekly imports.
+**The test.** The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80. After [the rule for jumps](one-rule-for-jumps.md) it passed 2,000 more from seed 50,000. Seed 51,150 was left out: one row of its update is the sum of the others, which is refused as a row of totals. The healthy two years passed on three replicas with weekly imports.
 
 **Leads that showed nothing.** A replica with 96 MiB saved `revoke` without a reason after an update of 450,000 counts. An operator's rows without K2, 49 and 89 days after its publication, leave the switch `undecided`.
 

@@ -40,7 +40,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - The objections `Unassumed`, `PromisedInstalls` and `DroppedInDoubt` may be implied by "not routine". That is not proved, so they stay.
 - A dry run of an amendment reads every row of both populations on the replica, and leaves a branch. An edited row of `journal --inputs` is registered whole, with its derived cells.
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
-- Lacks are held against the first seed's forecast only. The gate's replay of luck skips clients' own luck.
+- On a further seed, only lags that still stand count, and a jump has its first seed's users. The gate's replay of luck skips clients' own luck.
 - A retired server's departure may never lift.
 - An address that falls silent within the hold-down [counts like one that never signalled](senders-of-a-prefix.md), so a neighbour's key speaks for it, even if the prefix has fixed anchors.
 

@@ -225,7 +225,8 @@ func (l *Ledger) apply(c Command) error {
 func (l *Ledger) run(name string) *runRecord {
 	b := l.peek(name)
 	if b != nil {
-		l.active[name], b.isAfterGap = b, l.hasGap()
+		l.active[name] = b
+		l.noteGap(b)
 	}
 	return b
 }

@@ -17,7 +17,7 @@ type sealState struct {
 	// of the same backup, may have counted alike. It is the run's head at its last change or step.
 	RevisedAt string  `json:"revised_at,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
-	// isAfterGap is what Ledger.hasGap said when a command took the run up.
+	// isAfterGap is set anew for each command.
 	isAfterGap bool
 }
 
@@ -27,8 +27,10 @@ func (s sealState) revision() string { return cmp.Or(s.RevisedAt, strconv.Itoa(s
 // formatGaps gives no seal that a run may have had in the entries that a recovery or a restore has lost.
 const formatGaps = 8
 
-// hasGap reports whether the journal has been recovered or restored. That may have lost whole runs too.
-func (l *Ledger) hasGap() bool { return l.format >= formatGaps && (l.isRestored || Era(l.version) > 0) }
+// noteGap tells a run whether the journal has been recovered or restored, even before the run began.
+func (l *Ledger) noteGap(b *runRecord) {
+	b.isAfterGap = l.format >= formatGaps && (l.isRestored || Era(l.version) > 0)
+}
 
 // revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
 func (b *runRecord) revise(c Command) {

@@ -19,8 +19,8 @@ type Reviewed struct {
 	Run journal.Run
 	// Judged has the forecast: the run itself, or its branch for another date.
 	Judged journal.Run
-	// Falls names the lists from which gate.MostUsers tells what resolvers had before amendments took some.
-	Falls []string
+	// Stakes names the lists from which gate.MostUsers tells what resolvers had before amendments took some.
+	Stakes journal.Stakes
 	// Margin is that of Judged, and Planned that of Run.
 	Margin, Planned gate.Margin
 }
@@ -35,7 +35,7 @@ func (l *Local) weighed(ctx context.Context, run, judged journal.Run) (Reviewed,
 		return Reviewed{}, err
 	}
 	return inTurn(ctx, l.turns, len(stakes.Falls) > 0, func(ctx context.Context) (of Reviewed, err error) {
-		of = Reviewed{Run: run, Judged: judged, Falls: stakes.FallsOn(run.Seed)}
+		of = Reviewed{Run: run, Judged: judged, Stakes: *stakes}
 		of.Margin, err = l.gate().Margin(ctx, run, judged, *stakes)
 		of.Planned = of.Margin
 		if err == nil && judged.Name != run.Name && hasFindings(run) {

@@ -34,8 +34,11 @@ func (k keptForecast) key() string { return journal.Hash(fmt.Append(nil, k.input
 
 // forecast has the workers replay everybody, unless the run's last differs only by updates of a few rows.
 func (r *Reviewer) forecast(ctx context.Context, run *records.Run, window keyset.Span) (*holdings.Forecast, error) {
-	wanted := wantedFor(run, window)
-	kept, found := takeOver(r.forecasts, run.Name)
+	wanted, name := wantedFor(run, window), run.Name
+	if run.Seed != run.Whole.Seed {
+		name = fmt.Sprint(name, " on seed ", run.Seed)
+	}
+	kept, found := takeOver(r.forecasts, name)
 	found = found && kept.window == window && slices.Equal(kept.shares, wanted.shares)
 	if found && kept.inputs == run.Inputs {
 		return kept.Forecast, nil
@@ -48,7 +51,7 @@ func (r *Reviewer) forecast(ctx context.Context, run *records.Run, window keyset
 		wanted.Forecast, err = run.Job.Holdings(ctx, shares, window, roundAt(r.node, run))
 	}
 	if err == nil {
-		r.forecasts.Replace(run.Name, wanted)
+		r.forecasts.Replace(name, wanted)
 	}
 	return wanted.Forecast, err
 }

@@ -338,3 +338,36 @@ func TestTheMarginLeavesAGoItsRoomForChance(t *testing.T) {
 		})
 	}
 }
+
+// Either resolver fits the limit. Seeds 1 and 8 forecast the second without K2, and seeds 5 and 7 the first.
+func TestALackCountsOnEverySeed(t *testing.T) {
+	testsize.Long(t)
+	const groups = `groups: [{name: old, count: 2, users: 80, software: bind,
+  updates: {mix: [{share: 50%, value: manual}, {share: 50%, value: null}]}}]`
+	mended := func(r record) { r.save(june(11, "old-1 1,2")) }
+	for _, c := range []struct {
+		seeds []uint64
+		lags  bool
+	}{{[]uint64{1, 5}, true}, {[]uint64{5, 8}, true}, {[]uint64{5, 7, 8}, true}, {[]uint64{5, 7}, false}} {
+		r := newOnTerms(t, usualTerms, "isp,9840,bind,,,,,\n", groups, c.seeds...)
+		if got := r.after(logging("old-1 1")); strings.Contains(got, "lag the forecast") != c.lags {
+			t.Errorf("on the seeds %d: %q", c.seeds, got)
+		}
+		if got := r.after(mended); got != "" {
+			t.Errorf("on the seeds %d, once it has the key: %s", c.seeds, got)
+		}
+	}
+}
+
+// Seed 7 has the shop failing, and seeds 3 and 5 the bank.
+func TestAJumpIsAsForecastOnlyIfItIsOnEverySeed(t *testing.T) {
+	testsize.Long(t)
+	const either = `"{mix: [{share: 50%, value: manual}, {share: 50%, value: null}]}"`
+	rows := bankAt + ",80,bind," + either + ",,,,\n" + shopAt + ",80,bind," + either + ",,,,\nisp,9840,bind,,,,,\n"
+	for second, want := range map[uint64]bool{7: true, 5: false} {
+		got := newOnTerms(t, usualTerms, rows, "", 3, second).after(jumping(bankAt))
+		if strings.Contains(got, "have jumped") != want {
+			t.Errorf("on the seeds 3 and %d: %q", second, got)
+		}
+	}
+}

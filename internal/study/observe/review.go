@@ -63,15 +63,49 @@ func ReviewBy(ask func(context.Context, Question) (Answer, error)) service.Revie
 		if lagged || slices.ContainsFunc(answer.Days, func(day report.Signals) bool { return day.Lags() }) {
 			review.Days, review.Disproved = answer.Days, answer.Disproved
 		}
+		for i := 1; i <= len(of.Judged.Seeds) && !report.Standing(review.Days).Lags(); i++ {
+			other, err := ask(ctx, questionOnSeed(of, history, i))
+			if err != nil {
+				return err
+			}
+			if other.Refusal != nil {
+				return other.Refusal
+			}
+			review.Days = append(review.Days, namedLags(other.Days)...)
+		}
 		return nil
 	}
+}
+
+// questionOnSeed is about the logs alone. A lack that the first seed foresees may be news on another.
+func questionOnSeed(of service.Reviewed, history journal.History, index int) Question {
+	q := questionOf(of, history)
+	q.Run.Signals, q.Run.Lacks = nil, nil
+	for i := range q.Findings {
+		q.Findings[i].Signals = nil
+	}
+	q.Judged = onSeed(of.Judged, index)
+	q.Judged.Saved, q.Falls = of.Judged.Saved, of.Stakes.FallsOn(q.Judged.Seed)
+	for i := of.Judged.FirstUnsealed(); i < len(q.Judged.Phases); i++ {
+		q.Judged.Phases[i].Seal = nil
+	}
+	return q
+}
+
+// namedLags returns those that registered resolvers make on some days, and that still stand after the last.
+func namedLags(days []report.Signals) []report.Signals {
+	standing := report.Standing(days)
+	if !standing.Lags() {
+		return nil
+	}
+	return slices.DeleteFunc(standing.Each(), func(lag report.Signals) bool { return lag.Users == 0 })
 }
 
 // needsReview reports whether the logs may now show something else than their saved findings. Another date for the next
 // step matters only if it leaves less margin, and to the logs from after the planned one.
 func needsReview(of service.Reviewed, history journal.History) bool {
 	run, logs := of.Run, wholeLogs(history)
-	outdated := of.Margin.Eased || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
+	outdated := of.Margin.Eased || len(run.Seeds) > 0 || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
 	var logged bool
 	for _, entry := range history.Entries {
 		logged = logged || hasLogs(entry)
@@ -93,7 +127,8 @@ func timeless(run journal.Run) journal.Run {
 
 func questionOf(of service.Reviewed, history journal.History) Question {
 	q := Question{
-		Run: timeless(of.Run), Judged: timeless(of.Judged), Spare: of.Margin.Spare, Falls: of.Falls,
+		Run: timeless(of.Run), Judged: timeless(of.Judged), Spare: of.Margin.Spare,
+		Falls: of.Stakes.FallsOn(of.Run.Seed),
 	}
 	for _, e := range history.Entries {
 		if e.Signals != nil || hasLogs(e) {

@@ -32,8 +32,8 @@ type Coordinator interface {
 	Round(context.Context, journal.Inputs, *engine.Task) (*engine.Result, error)
 }
 
-// A Reviewer answers Questions. It keeps the last forecast and the last joined log of each run, and builds on those
-// where that gives just what it would find afresh. It is safe for concurrent use.
+// A Reviewer answers Questions. It keeps the last joined log of each run and its last forecast on each seed, and builds
+// on those where that gives just what it would find afresh. It is safe for concurrent use.
 type Reviewer struct {
 	node Coordinator
 	// turn lets one question be answered at a time, since the next can mostly build on it.
@@ -45,11 +45,11 @@ type Reviewer struct {
 
 // NewReviewer returns one that has kept nothing yet.
 func NewReviewer(node Coordinator) *Reviewer {
-	const answers, runs = 16, 4
+	const answers, forecasts, runs = 256, 16, 4
 	return &Reviewer{
 		node: node, turn: make(chan struct{}, 1),
 		answers:   memo.NewShared[string](answers, memo.AsJSON[Answer]),
-		forecasts: memo.NewDear[string](runs, func(k keptForecast) int { return k.Bytes() }),
+		forecasts: memo.NewDear[string](forecasts, func(k keptForecast) int { return k.Bytes() }),
 		logs:      memo.NewDear[string](runs, func(k keptLog) int { return k.Bytes() }),
 	}
 }

@@ -22,7 +22,12 @@ func OpenNamed(ctx context.Context, svc service.Service, name string) (*Run, err
 
 // Open prepares to read the records of a run on its own seed.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
-	chosen, err := Choose(ctx, svc, run, strconv.FormatUint(run.Seed, 10), "")
+	return OpenOn(ctx, svc, run, run.Seed)
+}
+
+// OpenOn is Open for any of its seeds.
+func OpenOn(ctx context.Context, svc service.Service, run journal.Run, seed uint64) (*Run, error) {
+	chosen, err := Choose(ctx, svc, run, strconv.FormatUint(seed, 10), "")
 	if err != nil {
 		return nil, err
 	}

@@ -71,9 +71,9 @@ func reviewKept(
 	if err != nil {
 		return err
 	}
-	senders, err := sendersOf(ctx, svc, run, of.Falls, slices.Collect(maps.Keys(names)))
+	senders, err := sendersOf(ctx, svc, run, of.Stakes.FallsOn(of.Run.Seed), slices.Collect(maps.Keys(names)))
 	unforeseen := sync.OnceValues(func() (map[string]*records.Sender, error) {
-		return withoutFailing(ctx, run, senders)
+		return withoutFailing(ctx, svc, of.Run, senders)
 	})
 	review.Jumps = map[string][]report.Departure{}
 	for i := 0; err == nil && i < len(looks); i++ {
@@ -96,36 +96,52 @@ func reviewKept(
 	return err
 }
 
-// withoutFailing takes the users from the senders that the forecast has failing from now to its end. The margin has
-// counted those already.
+// withoutFailing takes the users from the senders that the forecast has failing from now to its end, on every seed.
+// The margin has counted those already.
 func withoutFailing(
-	ctx context.Context, run *records.Run, senders map[string]*records.Sender,
+	ctx context.Context, svc service.Service, run journal.Run, senders map[string]*records.Sender,
 ) (map[string]*records.Sender, error) {
+	rest, failing := maps.Clone(senders), maps.Clone(senders)
+	maps.DeleteFunc(failing, func(_ string, s *records.Sender) bool { return s == nil || s.ID == "" })
+	for i := 0; i <= len(run.Seeds) && len(failing) > 0; i++ {
+		on, err := records.OpenOn(ctx, svc, run, run.AllSeeds()[i])
+		if err == nil {
+			err = keepFailing(ctx, on, failing)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for name := range failing {
+		rest[name] = new(records.Sender)
+	}
+	return rest, nil
+}
+
+func keepFailing(ctx context.Context, run *records.Run, senders map[string]*records.Sender) error {
 	phases, err := run.Fetch(ctx, []int{run.Saved, len(run.Phases) - 1})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	rest, byShard := maps.Clone(senders), map[int][]string{}
+	byShard := map[int][]string{}
 	for name, s := range senders {
-		if s != nil && s.ID != "" {
-			shard := run.Job.Roster().ShardOf(s.Index)
-			byShard[shard] = append(byShard[shard], name)
-		}
+		shard := run.Job.Roster().ShardOf(s.Index)
+		byShard[shard] = append(byShard[shard], name)
 	}
 	for shard, names := range byShard {
 		now, nowErr := phases[0].RecordsOf(nil, shard)
 		last, lastErr := phases[1].RecordsOf(nil, shard)
 		if err := cmp.Or(nowErr, lastErr); err != nil {
-			return nil, err
+			return err
 		}
 		first, _ := run.Span(shard)
 		for _, name := range names {
-			if i := senders[name].Index - first; now[i].FailingAtEnd && last[i].FailingAtEnd {
-				rest[name] = new(records.Sender)
+			if i := senders[name].Index - first; !now[i].FailingAtEnd || !last[i].FailingAtEnd {
+				delete(senders, name)
 			}
 		}
 	}
-	return rest, nil
+	return nil
 }
 
 // sendersOf also has the resolvers that an amendment has dropped.
