@@ -13,8 +13,8 @@ import (
 type sealState struct {
 	// Revisions counts the changes that have given a real rollover a new seal.
 	Revisions int `json:"revisions,omitempty"`
-	// RevisedAt takes the count's place after a recovery or a restore, since a history that was lost, or another restore
-	// of the same backup, may have counted alike. It is the run's head at its last change or step.
+	// RevisedAt is the run's head at its last change or step. It takes the count's place after a recovery or a
+	// restore, since a history that was lost, or another restore of the same backup, may have counted alike.
 	RevisedAt string  `json:"revised_at,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
 	// isAfterGap is set anew for each command.
