@@ -42,7 +42,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - A full capture whose clock is wrong, but not ahead, looks true. So does a foreign tag in place of one that nobody signals.
 - On a further seed, only lags that still stand count, and a jump has its first seed's users. The gate's replay of luck skips clients' own luck.
 - A retired server's departure may never lift.
-- An address that falls silent within the hold-down [counts like one that never signalled](senders-of-a-prefix.md), so a neighbour's key speaks for it, even if the prefix has fixed anchors.
+- Unless its prefix has fixed anchors, an address that falls silent within the hold-down [counts like one that never signalled](senders-of-a-prefix.md).
 
 **Verdicts**
 

@@ -9,7 +9,7 @@
 | Keep every sender, and take the missing key out of the neighbours' signals | A signal after the switch would make the prefix fail, although nobody saw the lack then. Not built. |
 | Keep every sender, and leave out the neighbours' good signals | Chosen. The verdict is the one that the lack alone gives. |
 
-**The rule.** A lack counts from 30 days after the key's publication, or once the held keys no longer verify. A stolen key counts from its revocation. [No time is allowed for probes](bugs/neighbour-hid-missed-probes.md). Either lasts until a later day on which that sender signals other keys, or the row's keys are observed. An address that leaves during its hold-down holds nothing up, since every healthy resolver signals as it did. The rule works when a row is derived, so the order of imports and retractions does not matter.
+**The rule.** A lack counts from 30 days after the key's publication, [at once with fixed anchors](bugs/fixed-anchors-got-a-hold-down.md), or once the held keys no longer verify. A stolen key counts from its revocation. [No time is allowed for probes](bugs/neighbour-hid-missed-probes.md). Either lasts until a later day on which that sender signals other keys, or the row's keys are observed. An address that leaves during its hold-down holds nothing up, since every healthy resolver signals as it did. The rule works when a row is derived, so the order of imports and retractions does not matter.
 
 An address with a row of its own still gives its prefix only bad news. The prefix also notes that it has signalled, which ends its lack. Signals under the prefix's own id, and those that format 5 stored, count as one more sender.
 

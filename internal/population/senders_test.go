@@ -151,3 +151,18 @@ func TestAHealthyPrefixShowsItsKey(t *testing.T) {
 		})
 	}
 }
+
+// Such an address has no hold-down whose end would bring it the key.
+func TestALackInAPrefixWithFixedAnchorsCountsFromThePublication(t *testing.T) {
+	const fixed, automatic = "id,software,updates\n" + network + ",unbound,manual|", "id,software\n" + network + ",unbound|"
+	lack, neighbour := signalFrom(7, "K1", 30), "|"+signalFrom(8, "K1 K2", 64)
+	for files, want := range map[string]bool{
+		fixed + lack:                   false,
+		automatic + lack:               true,
+		fixed + signalFrom(7, "K1", 5): true,
+		fixed + lack + "|" + signalFrom(7, "K1 K2", 35):           true,
+		automatic + lack + "|id,updates\n" + network + ",package": false,
+	} {
+		same(t, []any{files, want}, []any{files, trustsK2(after(t, files+neighbour), network)})
+	}
+}

@@ -281,6 +281,7 @@ A newer row or look replaced what had been known, and the past was simulated fro
 | [look-gave-back-a-dropped-key](look-gave-back-a-dropped-key.md) | An observation gave a resolver a key that an install had dropped |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
 | [mended-tcp-left-no-past](mended-tcp-left-no-past.md) | TCP that was mended during the captures left no past |
+| [fixed-anchors-got-a-hold-down](fixed-anchors-got-a-hold-down.md) | A prefix with fixed anchors was given a hold-down |
 | [neighbour-cleared-an-imported-lack](neighbour-cleared-an-imported-lack.md) | A neighbour's imported signal cleared a prefix |
 | [new-population-erased-facts](new-population-erased-facts.md) | A new population erased the facts of updates |
 | [new-state-hid-a-repair](new-state-hid-a-repair.md) | A state from after the switch hid a repair |

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -82,6 +83,9 @@ func (w *World) lateIn(held keyset.Keys, at int64) (missing, kept keyset.Keys) {
 // lacksIn lists those of a record, given its standing facts. Each lasts until a later day on which its sender signals
 // other keys, or on which the row's keys are seen otherwise.
 func (w *World) lacksIn(r Record, standing []Fact) (lacks []lack) {
+	mayBeFixed := slices.ContainsFunc(standing, func(f Fact) bool {
+		return f.Field == value.Updates && anyOutcome(f.Value, isFixed)
+	})
 	for i := range r.Facts {
 		f := &r.Facts[i]
 		if !f.isSignal() || f.Retracted {
@@ -91,6 +95,9 @@ func (w *World) lacksIn(r Record, standing []Fact) (lacks []lack) {
 		var l lack
 		for _, days := range slices.Backward(f.Dates.appendRuns(make([]run, 0, 16))) {
 			missing, kept := w.lateIn(held, days.last)
+			if mayBeFixed { // No hold-down is under way.
+				missing = w.newerThan(held, days.last)
+			}
 			if missing|kept == 0 || missing|kept == l.missing|l.kept && days.last < l.until {
 				continue
 			}
