@@ -26,4 +26,11 @@
 - A calm capture that was saved before an older jump lifts that only when it is watched again.
 - The list has more for each source, so it is compressed. The gate reads only its addresses. With 50,000 jumps, the first look took 1.5 processor seconds for 1.3, and the next 2.5 for 1.4, in one run each.
 
-**What cannot be told.** Two sites with one address, in the same subfolder and never there at once, give the same input as one site. So do two whose folders are watched apart, and two that have only an hour's number below a region and a date. `TestSitesWithOneAddressAndFolderLiftNoJumpOfEachOther` is expected to fail. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.
+**The machine.** Two sites with one address and no subfolders lifted each other's jumps, in one folder or watched apart. A file outside any subfolder now also names its place by the one machine that took its queries: the hardware address on Ethernet, or dnstap's identity. A file of only other machines is no news of it. `TestAnotherMachineLiftsNoJump` failed before in both formats. The cost is a comparison for each query, and a jump that stands for good if its server is replaced. A subfolder is the operator's own word for a site, so it is believed.
+
+| Option | Outcome |
+|---|---|
+| Refuse to lift a jump, or to save one, without subfolders | Rejected. The last release's guide has a flat folder, and one site needs no other. |
+| Keep the watched folder's path while that still exists | Rejected. Scripts give each day's captures a folder of its own, and two machines may have one path. |
+
+**What cannot be told.** Without a machine's name, two sites with one address that are never there at once give the very bytes and folders of one site whose resolver was repaired. So no rule can lift the one jump and keep the other. That holds for raw and cooked links, for files of several machines, and within one subfolder, even with an hour's number below a region and a date. `TestSitesWithOneAddressAndFolderLiftNoJumpOfEachOther` is expected to fail. A list of the last release has no rates, so its sources must be under ten queries a TTL, unless their jumps are found again. A look that a program makes up without a list names no source, and goes by its time.

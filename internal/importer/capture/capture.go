@@ -5,6 +5,7 @@
 package capture
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -71,6 +73,8 @@ type Summary struct {
 	HasTCP bool `json:"-"`
 	// Asked counts the queries by the address to which they went, unless the file is dnstap.
 	Asked map[Address]*Server `json:"-"`
+	// Machines has those that took queries over UDP, by their hardware addresses or dnstap's identities, if it tells.
+	Machines []string `json:"-"`
 	// Prints sums up the queries of each second.
 	Prints map[uint32]Print `json:"-"`
 	// Sample tells whether another file has the same packets.
@@ -221,6 +225,14 @@ func (d *decoder) noteAsked(client, server Address, wire []byte) {
 	}
 	s.Queries++
 	s.Iterated, s.Shared = s.Iterated || isIterative(wire), s.Shared || client != s.client
+}
+
+func (d *decoder) noteMachine(name []byte) {
+	const most = 16
+	isIt := func(known string) bool { return known == string(name) }
+	if len(bytes.TrimLeft(name, "\x00")) > 0 && len(d.Machines) < most && !slices.ContainsFunc(d.Machines, isIt) {
+		d.Machines = append(d.Machines, string(name))
+	}
 }
 
 // begin counts a packet, and reports whether it has a time.

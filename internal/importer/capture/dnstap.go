@@ -12,9 +12,9 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// The fields of dnstap.proto that are read. The first is of Dnstap, and the others are of its Message.
+// The fields of dnstap.proto that are read. The first two are of Dnstap, and the others are of its Message.
 const (
-	fieldMessage = 14
+	fieldIdentity, fieldMessage = 1, 14
 
 	fieldType            = 1
 	fieldProtocol        = 3
@@ -74,6 +74,7 @@ func (d *decoder) tap(frame []byte) {
 	switch protocol := m.numbers[fieldProtocol]; {
 	case !d.begin(at):
 	case isQuery && protocol <= protocolUDP:
+		d.noteMachine(outer.bytes[fieldIdentity])
 		d.query(addressOf(client), arrival{keyset.UDP, port, nanosecond}, m.bytes[fieldQueryMessage])
 	case isQuery && protocol >= protocolTCP: // The encrypted transports carry a reply of any size too.
 		d.query(addressOf(client), arrival{keyset.TCP, port, nanosecond}, m.bytes[fieldQueryMessage])

@@ -63,6 +63,7 @@ type packets struct {
 	// These are of the packet in hand.
 	time     time.Time
 	from, to Address
+	ethernet layers.Ethernet
 	ip4      layers.IPv4
 	ip6      layers.IPv6
 	udp      layers.UDP
@@ -80,7 +81,7 @@ type packets struct {
 func newPackets(d *decoder) *packets {
 	p := &packets{decoder: d, known: gopacket.DecodingLayerSparse(nil), fragmented: map[datagramID]*fragments{}}
 	for _, layer := range []gopacket.DecodingLayer{
-		&layers.Ethernet{}, &layers.Dot1Q{}, &layers.Loopback{}, &layers.GRE{}, &layers.ERSPANII{},
+		&p.ethernet, &layers.Dot1Q{}, &layers.Loopback{}, &layers.GRE{}, &layers.ERSPANII{},
 		&layers.IPv6ExtensionSkipper{}, &p.ip4, &p.ip6, &p.udp, &p.tcp,
 	} {
 		p.known = p.known.Put(layer)
@@ -101,7 +102,7 @@ func (p *packets) frame(at time.Time, kind layers.LinkType, data []byte) {
 			p.Malformed++
 		}
 	}()
-	p.time = at
+	p.time, p.ethernet.DstMAC = at, nil
 	switch open := links[kind]; {
 	case !p.begin(at.Unix()):
 	case open == nil:
@@ -157,6 +158,7 @@ func (p *packets) datagram() {
 		p.Repeated++
 	default:
 		p.noteAsked(p.from, p.to, p.udp.Payload)
+		p.noteMachine(p.ethernet.DstMAC)
 		p.query(p.from, arrival{keyset.UDP, uint16(p.udp.SrcPort), p.time.Nanosecond()}, p.udp.Payload)
 	}
 }

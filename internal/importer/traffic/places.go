@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"net/netip"
 	"path"
@@ -16,11 +17,14 @@ import (
 )
 
 // Places says where something was captured. Each is named by a subfolder and the address of a server, which dnstap
-// lacks. Sites may share both, so each has the number of its captures that ran at once.
+// lacks. Sites may share both, so each has the number of its captures that ran at once. Without a subfolder, it also
+// names the machine, if its file has just one.
 type Places map[string]int
 
 // topFolder is the place of the files that lie in no subfolder, at any server.
 const topFolder = "./"
+
+const onMachine = " on machine "
 
 // A date in a path begins with its year, and is spread over whole folders or lies in one name. Any other number may
 // name a site.
@@ -54,19 +58,26 @@ func folderOf(top, file string) string {
 
 // place names the file's, with the address that was asked most.
 func (c *counted) place() string {
-	if len(c.Asked) == 0 {
-		return c.folder
+	place := c.folder
+	if len(c.Asked) > 0 {
+		place += slices.MaxFunc(slices.Collect(maps.Keys(c.Asked)), func(a, b capture.Address) int {
+			return cmp.Or(cmp.Compare(c.Asked[a].Queries, c.Asked[b].Queries), a.Addr().Compare(b.Addr()))
+		}).Addr().String()
 	}
-	return c.folder + slices.MaxFunc(slices.Collect(maps.Keys(c.Asked)), func(a, b capture.Address) int {
-		return cmp.Or(cmp.Compare(c.Asked[a].Queries, c.Asked[b].Queries), a.Addr().Compare(b.Addr()))
-	}).Addr().String()
+	if c.folder == topFolder && len(c.Machines) == 1 {
+		place += onMachine + hex.EncodeToString([]byte(c.Machines[0]))
+	}
+	return place
 }
 
 // filesOf returns those that hold queries of a place.
 func filesOf(place string, files []*counted) []*counted {
 	folder, server := path.Split(place)
+	server, machine, _ := strings.Cut(server, onMachine)
+	name, _ := hex.DecodeString(machine) // Place has written it.
 	return slices.DeleteFunc(slices.Clone(files), func(file *counted) bool {
-		if file.Queries == 0 || file.folder != folder {
+		isAnothers := machine != "" && len(file.Machines) > 0 && !slices.Contains(file.Machines, string(name))
+		if file.Queries == 0 || file.folder != folder || isAnothers {
 			return true
 		}
 		for asked := range file.Asked {

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -121,7 +122,34 @@ func TestABusySourceIsCalmAtItsOwnRate(t *testing.T) {
 	}
 }
 
-// Only the first site sees the storm, and its captures stop.
+// Only the first machine sees the storm. Its site has the same address as the second's, and no subfolder.
+func TestAnotherMachineLiftsNoJump(t *testing.T) {
+	testsize.Long(t)
+	for _, format := range []string{"pcap", "dnstap"} {
+		f := watchingTraffic(t)
+		departsAfter := func(machine byte, from, length, gap int64) bool {
+			var packets []capturetest.Packet
+			for at := from; at < from+length; at += gap {
+				packets = append(packets, capturetest.Fetch(f.time(at), bank))
+				packets[len(packets)-1].Machine = machine
+			}
+			f.Traffic, f.second = &traffic.Folder{Path: t.TempDir(), Ports: f.Traffic.Ports}, from+length
+			must.Have(0, os.WriteFile(filepath.Join(f.Traffic.Path, "a"), capturetest.As(format, packets...), 0o600))
+			return f.departs(t)
+		}
+		if !departsAfter(1, switchAt, hour, 60) {
+			t.Fatal("there is no jump")
+		}
+		if !departsAfter(2, switchAt+2*day, day, 6*hour) {
+			t.Errorf("%s: the other site lifts the jump", format)
+		}
+		if departsAfter(1, switchAt+4*day, day, 6*hour) {
+			t.Errorf("%s: the jump stands after its repair", format)
+		}
+	}
+}
+
+// Only the first site sees the storm, and its captures stop. They name no machine.
 func TestSitesWithOneAddressAndFolderLiftNoJumpOfEachOther(t *testing.T) {
 	lifted := errors.New("the other site lifts the jump")
 	for _, isWatchedApart := range []bool{false, true} {

@@ -33,6 +33,8 @@ type Packet struct {
 	Client     netip.Addr
 	TCP, Reply bool
 	Wire       []byte
+	// Machine stands for the root's server, in its hardware address and in dnstap. With zero, neither names it.
+	Machine byte
 }
 
 // Query returns one over UDP. A buffer of 0 leaves out EDNS.
@@ -89,6 +91,9 @@ func (p Packet) Segment(sequence uint32, payload []byte) []byte {
 		transport = &layers.TCP{SrcPort: layers.TCPPort(fromPort), DstPort: layers.TCPPort(toPort), Seq: sequence}
 	}
 	link := &layers.Ethernet{SrcMAC: make([]byte, 6), DstMAC: make([]byte, 6), EthernetType: layers.EthernetTypeIPv4}
+	if !p.Reply {
+		link.DstMAC[5] = p.Machine
+	}
 	network = &layers.IPv4{Version: 4, TTL: 64, SrcIP: from, DstIP: to, Protocol: protocol}
 	if p.Client.Is6() {
 		link.EthernetType = layers.EthernetTypeIPv6
@@ -163,7 +168,11 @@ func writeDnstap(file io.Writer, packets iter.Seq[Packet]) {
 			m.QueryPort, m.QueryTimeNsec = new(uint32(clientPort)), new(uint32(p.At.Nanosecond()))
 			m.QueryTimeSec, m.QueryMessage = new(uint64(p.At.Unix())), p.Wire
 		}
-		must.Have(w, dnstap.NewEncoder(w).Encode(&dnstap.Dnstap{Type: dnstap.Dnstap_MESSAGE.Enum(), Message: m}))
+		tap := &dnstap.Dnstap{Type: dnstap.Dnstap_MESSAGE.Enum(), Message: m}
+		if p.Machine != 0 {
+			tap.Identity = []byte{p.Machine}
+		}
+		must.Have(w, dnstap.NewEncoder(w).Encode(tap))
 	}
 	must.Have(w, w.Close())
 }
