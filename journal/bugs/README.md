@@ -927,6 +927,7 @@ The code took for granted that a file is sound, that there is room, or that its 
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [rename-replaced-a-linked-journal](rename-replaced-a-linked-journal.md) | A rename replaced the link to a journal |
 | [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | A restart beside a full disk stopped the journal |
+| [scattered-pages-counted-as-room](scattered-pages-counted-as-room.md) | Scattered free pages counted as room, and deletions stopped |
 | [unreadable-subfolder-dropped-all-captures](unreadable-subfolder-dropped-all-captures.md) | One unreadable subfolder made `watch` drop all its captures |
 
 ## An earlier release did not fit

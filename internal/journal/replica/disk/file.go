@@ -178,7 +178,7 @@ func (f *File) Write(batch []Record) error {
 		if tx.Bucket(recordsBucket) == nil && !f.keys.empty() {
 			return errNoRecords
 		}
-		owed, err = store(tx, batch)
+		owed, err = store(tx, batch, f.needsPieces(batch))
 		if err != nil {
 			return err
 		}
@@ -234,7 +234,7 @@ func outOfSpace(err error) bool {
 }
 
 // store returns how much more the file then owes.
-func store(tx *bbolt.Tx, batch []Record) (owed int64, _ error) {
+func store(tx *bbolt.Tx, batch []Record, inPieces bool) (owed int64, _ error) {
 	bucket, err := tx.CreateBucketIfNotExists(recordsBucket)
 	if err != nil {
 		return 0, err
@@ -252,20 +252,24 @@ func store(tx *bbolt.Tx, batch []Record) (owed int64, _ error) {
 		}
 		sum := checksum(key, r.Value)
 		total, owed = total^sum, owed+owedFor(r.Key, checksumSize+len(r.Value))
-		if err := insert(bucket, key, append(binary.BigEndian.AppendUint64(nil, sum), r.Value...)); err != nil {
+		stored := append(binary.BigEndian.AppendUint64(nil, sum), r.Value...)
+		if err := insert(bucket, key, stored, inPieces && len(r.Value) > onePage); err != nil {
 			return 0, err
 		}
 	}
 	return owed, bucket.SetSequence(total)
 }
 
-func insert(bucket *bbolt.Bucket, key, stored []byte) error {
+func insert(bucket *bbolt.Bucket, key, stored []byte, inPieces bool) error {
 	if len(stored) <= largeValue {
 		return bucket.Put(key, stored)
 	}
 	own, err := bucket.CreateBucket(key)
 	if err != nil {
 		return err
+	}
+	if inPieces {
+		return putPieces(own, stored)
 	}
 	return own.Put(largeKey, stored)
 }
@@ -284,10 +288,14 @@ func remove(bucket *bbolt.Bucket, key []byte) (sum uint64, size int, _ error) {
 }
 
 func lookUp(bucket *bbolt.Bucket, key []byte) []byte {
-	if own := bucket.Bucket(key); own != nil {
-		return own.Get(largeKey)
+	own := bucket.Bucket(key)
+	if own == nil {
+		return bucket.Get(key)
 	}
-	return bucket.Get(key)
+	if whole := own.Get(largeKey); whole != nil {
+		return whole
+	}
+	return joinPieces(own)
 }
 
 func checksum(key, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(key)) }

@@ -40,11 +40,15 @@ func owedFor(key string, stored int) int64 {
 }
 
 // Room implements Disk. The file's own free pages count, since bbolt uses those first.
-// Beside its own reserve, it leaves one to the volume's other files.
 func (f *File) Room() int {
-	free, _ := volume.Free(f.path) // A volume that cannot be asked has none.
-	spare := free + f.held() + int64(f.freeBytes()) - f.owed.Load() - 2*Reserve
+	spare := f.roomToGrow() + int64(f.freeBytes()) - f.owed.Load()
 	return int(max(spare/amplification, 0))
+}
+
+// roomToGrow may be negative. Beside the file's own reserve, it leaves one to the volume's other files.
+func (f *File) roomToGrow() int64 {
+	free, _ := volume.Free(f.path) // A volume that cannot be asked has none.
+	return free + f.held() - 2*Reserve
 }
 
 // held is the space that the file has beyond its last page.

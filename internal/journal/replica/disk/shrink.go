@@ -68,7 +68,7 @@ func pack(db *bbolt.DB, batch []Record) error {
 			return err
 		}
 		bucket.FillPercent = 1
-		_, err = store(tx, batch)
+		_, err = store(tx, batch, false)
 		return err
 	})
 }
