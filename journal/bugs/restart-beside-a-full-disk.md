@@ -36,5 +36,6 @@
 | A new leader answers from what it has applied, once a poll confirms it | A stale read. Its last entry may have been confirmed, or be on no other disk, and neither replica can tell which. `TestNoReadBesideAFullDiskGuessesWhatTheLostLeaderSaved` shows that, and the try is kept as a planted bug. So no rule serves every such read. |
 | The same, only while all its unapplied entries are empty | It passes that test and the expected failure. On real processes plain HTTP then got 200, for 503 before. But `runs` still exited 4, since a command first needs the revoked keys from a majority that has read the journal. |
 | The full replica gives its list once it has applied all that it holds | Not built. It looks sound, since any majority has a holder. But that replica must then admit callers by an old list, and `cluster revoke` must stop taking its answer for knowledge. A mistake there lets a revoked key in, for reads under two faults. The second try was dropped with it. |
+| Once it is needed, the full replica takes the checkpoint without the blobs that do not fit | Both then answer reads, and Raft's rules are untouched. But it counts as caught up with 6 of 20 blobs, and can lead. In a script, the other one then lost its disk and the third returned, and all three ended with those 6. The script mends no blobs, but mending saves only those that a run names already. Dropped, since it trades confirmed data for reads. |
 
 **Limits.** Every voter must answer, so of five, one that is down beside a full and a restarted one still stops the journal (`TestFiveReplicasReadWithOneDownOneFullAndOneRestarted`, expected to fail). The only way considered is the last in the table. Of three, one that is down beside a full one stops reads too, since a new leader must first commit an entry (`TestReadsOutliveTheLeaderBesideAFullDisk`, likewise). On real processes, `runs` exited 4 whichever of the two was down, and answered 0.8 s after its return. The leader and the full replica must run this release, and that one must be able to save a vote. If it has a log, it must have applied an entry. If it alone has the longest log, it must also be able to save an empty entry.
