@@ -36,7 +36,8 @@ func TestScatteredFreePagesAreRoomForValuesOfAnySize(t *testing.T) {
 				for i := 0; file.Room() >= size; i++ {
 					r := disk.Record{Key: fmt.Sprint(disk.SealedPrefix, size, "/", i), Value: make([]byte, size)}
 					must.Have(source.Read(r.Value))
-					if write(r); i%2 == 0 {
+					write(r)
+					if i%2 == 0 {
 						everyOther = append(everyOther, disk.Record{Key: r.Key})
 					}
 				}
