@@ -165,10 +165,11 @@ func (m members) change(ctx context.Context, change replica.Change) (replica.Ros
 	if err != nil {
 		return replica.Roster{}, err
 	}
+	patience := electionPatience
 	if embedded.Hosting(ctx) {
-		return askAgainForQuorum(ctx, startPatience, m.Change, change)
+		patience = startPatience
 	}
-	return m.Change(ctx, change)
+	return askAgainForQuorum(ctx, patience, m.Change, change)
 }
 
 // askAgainForQuorum repeats a change for as long as too few voters are able, and patience and ctx last.

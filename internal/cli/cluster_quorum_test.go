@@ -2,12 +2,21 @@ package cli
 
 import (
 	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 func TestOnlyALastingWantOfAQuorumStands(t *testing.T) {
@@ -37,5 +46,25 @@ func TestOnlyALastingWantOfAQuorumStands(t *testing.T) {
 				t.Errorf("%s: after %s it gives %v", name, took, err)
 			}
 		})
+	}
+}
+
+func TestAChangeOutlastsANewLeadersRefusal(t *testing.T) {
+	port := must.Have(net.Listen("tcp", "127.0.0.1:0"))
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{port.Addr().String()}, []string{"127.0.0.1:1"}))
+	var changes atomic.Int64
+	leader := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && changes.Add(1) == 1 {
+			wire.WriteError(w, fault.Refusedf("the journal would lose its quorum: of 3 voters"))
+			return
+		}
+		_ = wire.WriteJSON(w, replica.Roster{})
+	})
+	id := must.Have(home.Admit(pki.Peer{Name: "replica-1", Role: pki.Replica})).Identity
+	go func() { _ = wire.Serve(t.Context(), port, id, leader, slog.New(slog.DiscardHandler)) }()
+	admin := node.Connect(must.Have(home.Admit(pki.Peer{Name: "admin", Role: pki.Admin})), nil)
+	defer admin.Close()
+	if _, err := (members{Client: admin, home: home}).change(t.Context(), replica.Change{Remove: "replica-2"}); err != nil {
+		t.Error(err)
 	}
 }
