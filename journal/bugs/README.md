@@ -805,9 +805,11 @@ A fixed wait or number of tries took a slow link, disk or peer for a dead one, o
 | [distant-worker-never-joined](distant-worker-never-joined.md) | A distant worker never joined |
 | [every-restart-listened-again](every-restart-listened-again.md) | Every restart listened again |
 | [false-alarm-split-the-next-election](false-alarm-split-the-next-election.md) | A false alarm split the next election |
+| [far-nodes-passed-for-dead](far-nodes-passed-for-dead.md) | From afar, healthy nodes passed for dead, and `cluster recover` went on beside them |
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-result-passed-for-silence](large-result-passed-for-silence.md) | A large result passed for silence |
 | [late-heartbeat-split-the-election](late-heartbeat-split-the-election.md) | A late heartbeat split the election |
+| [new-leader-refused-a-change](new-leader-refused-a-change.md) | A new leader refused to add or remove a node |
 | [new-leader-refused-a-sound-revocation](new-leader-refused-a-sound-revocation.md) | A new leader refused to revoke a dead replica |
 | [nodes-spin-in-an-outage](nodes-spin-in-an-outage.md) | Workers redialled without rest, and a damaged replica restarted for ever |
 | [one-reader-held-up-others](one-reader-held-up-others.md) | A slow reader was cut off, and paused ones held up all others |

@@ -54,7 +54,7 @@ func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
 
 // Holders returns what each voter's certificate rests on, or nothing for one that does not answer.
 func (c *Client) Holders(ctx context.Context) []pki.Holder {
-	ctx, cancel := whileAnswering(ctx, c.directory.Layout())
+	ctx, cancel := whileAnswering(ctx, config.Layout{Replicas: c.directory.Layout().Voters()})
 	defer cancel()
 	voters := c.directory.Voters()
 	holders := make([]pki.Holder, len(voters))

@@ -35,11 +35,13 @@ func (c Config) mayFoundAlone() bool {
 	return c.Identity.Role == pki.Replica && len(c.Replicas) == 1 && c.apart() && missing != nil && !c.Founded()
 }
 
-// listenAlone gives the other members as long to speak up as several founders do.
+// listenAlone gives the other members as long to speak up as several founders do. Like them, it first hears the
+// coordinators out, who may be too far away to answer within that time.
 func (c Config) listenAlone(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(replica.ListenTicks)*replica.TickInterval)
+	listening, cancel := context.WithTimeout(ctx, time.Duration(replica.ListenTicks)*replica.TickInterval)
 	defer cancel()
-	c.keepAsking(ctx)
+	c.askCoordinators(ctx)
+	c.keepAsking(listening)
 }
 
 // keepAsking asks the coordinators until somebody remembers the journal. They may not have this replica's address.

@@ -29,7 +29,7 @@ func (c coordinatorPart) tellMove(ctx context.Context) {
 		}
 		told := move{*own, layout.Era}
 		for _, replica := range layout.Replicas {
-			call, cancel := whileAnswering(ctx, layout)
+			call, cancel := whileAnswering(ctx, config.Layout{Replicas: layout.Replicas})
 			_ = c.replicas.JSON(call, http.MethodPost, replica.Address, movedPath, told, nil) // It is repeated.
 			cancel()
 		}

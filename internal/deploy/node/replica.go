@@ -212,7 +212,7 @@ func (r *replicaPart) followMoves(ctx context.Context) {
 			if !r.revoked.fresh() || slices.Contains(config.Addresses(r.directory.Layout().Replicas), address) {
 				continue
 			}
-			asking, cancel := whileAnswering(ctx, r.directory.Layout())
+			asking, cancel := whileAnswering(ctx, config.Layout{Replicas: r.directory.Layout().Replicas})
 			witness, _ := r.surveys.Question(asking, address, selfPath, new(selfReport)) // A failure tells of no move.
 			cancel()
 			r.directory.LearnMoves(config.Announced(witness.Members))

@@ -80,8 +80,8 @@ func inquire(ctx context.Context, client *wire.Client, directory *config.Directo
 
 // whileAnswering returns a context for a call that needs no quorum.
 func whileAnswering(ctx context.Context, layout config.Layout) (context.Context, context.CancelFunc) {
-	slack := func() time.Duration { return wire.Slack(config.Addresses(layout.Replicas)) }
-	return wire.Within(wire.WithoutSession(ctx), answerWithin, slack)
+	all := config.Addresses(slices.Concat(layout.Replicas, layout.Coordinators))
+	return wire.Within(wire.WithoutSession(ctx), answerWithin, func() time.Duration { return wire.Reach(all...) })
 }
 
 // askAll returns the reports of the replicas, and then those of the coordinators.

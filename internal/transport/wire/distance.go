@@ -27,6 +27,7 @@ type Distance struct {
 	Heard time.Time
 
 	measured time.Time
+	dialed   bool // an attempt to connect has ended, in whatever way
 }
 
 // distances is shared, since every client of a process has the same ways.
@@ -58,6 +59,14 @@ func noteDistance(address string, took time.Duration, header http.Header) {
 	distances.to[address] = d
 }
 
+func noteDialed(address string) {
+	distances.Lock()
+	defer distances.Unlock()
+	d := distances.to[address]
+	d.dialed = true
+	distances.to[address] = d
+}
+
 // TellOnward has an answer say how far the server's peers are.
 func TellOnward(w http.ResponseWriter, trip time.Duration) {
 	if trip > 0 {
@@ -75,6 +84,18 @@ func Onward(replicas []string) (trip time.Duration) {
 
 // Slack is what their distance adds to a first call, which takes two round trips to connect.
 func Slack(replicas []string) time.Duration { return 3 * Onward(replicas) }
+
+// Reach is Slack with the caller's own distance. An address that it has yet to try may be as far as any.
+func Reach(addresses ...string) (wait time.Duration) {
+	for _, address := range addresses {
+		d := DistanceTo(address)
+		wait = max(wait, 3*d.Trip, 3*d.Onward)
+		if !d.dialed && d.Heard.IsZero() {
+			wait = max(wait, connectTimeout)
+		}
+	}
+	return wait
+}
 
 // Afar is what distance adds to a first call that any of these passes on to others: it is met, and then meets them.
 func Afar(addresses ...string) (wait time.Duration) {

@@ -99,6 +99,7 @@ func dialTLS(
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
+		defer noteDialed(address)
 		began := time.Now()
 		raw, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
