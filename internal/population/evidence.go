@@ -170,7 +170,7 @@ func (s *Shard) settingsAt(i int) int64 {
 
 // SpeaksForAll reports whether a resolver's observations from some second on show what all its addresses trust.
 // A prefix's do not if they are only signals, since any one address may have sent those. Nor does a copy of a host's
-// files without its state, which outranks them.
+// files without its state, which outranks them, nor an update with nothing but a date.
 func (r *Roster) SpeaksForAll(id string, from int64) (bool, error) {
 	f := finder{roster: r}
 	i, found, err := f.find(id)
@@ -181,11 +181,16 @@ func (r *Roster) SpeaksForAll(id string, from int64) (bool, error) {
 	reader.seek(i)
 	prefix := PrefixIn(id)
 	lacksState := facts.AssumedIn(&reader.cells)&facts.AssumedLearned != 0
-	if !prefix.IsValid() && !lacksState {
-		return true, nil
+	records, isOpen := r.readers.Get().(*recordReader)
+	if !isOpen || records.err != nil {
+		records = &recordReader{roster: r}
 	}
-	record, err := (&excerpt{roster: r}).record(id)
+	defer r.readers.Put(records)
+	record := records.record(id)
+	if !prefix.IsValid() && !lacksState && len(record.Facts) == 0 {
+		return true, records.err
+	}
 	return r.world.SeenSince(record, from, func(s facts.Source) bool {
 		return prefix.IsValid() && s == facts.Signal || lacksState && s == facts.Configuration
-	}), err
+	}), records.err
 }

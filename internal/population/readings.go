@@ -36,10 +36,13 @@ func (d *drawing) addReadings(drawn *Resolver, given []Behaviour, believed keyse
 		if last > seen.At && lacksNewKey && (learns || b.IsGivenKeys(seen.At, last)) {
 			add(seen.At, keyset.Never, func(b *Behaviour) { b.ObservedAt = last })
 		}
+		if forgo := r.overdueHelp(b); forgo != nil && !isBareDate {
+			add(seen.At, keyset.Never, forgo)
+		}
 		if !learns {
 			continue
 		}
-		if r.hasLetProbesPass(b, showsTimers(seen, given)) {
+		if r.hasLetProbesPass(b, showsTimers(seen, given), 0) {
 			add(r.stuckFrom(b), keyset.Never, func(b *Behaviour) { b.StickTo(trusted) })
 		}
 		since, had := keyset.Always, r.timeline.InitialSigners
@@ -74,8 +77,8 @@ func showsTimers(seen Observation, candidates []Behaviour) bool {
 }
 
 // hasLetProbesPass reports whether its last look lacks something that two probes in a row should have shown it: a new
-// key, the end of a hold-down, or a revocation.
-func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
+// key, the end of a hold-down, or a revocation. If a helper makes them, they are a gap further apart.
+func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool, gap int64) bool {
 	seen, set := b.Observation(len(b.SeenBefore)), r.setAt(b.ObservedAt)
 	trusted, pending := seen.Shown()
 	lacking := set.Published &^ trusted &^ r.timeline.InitialSigners
@@ -83,7 +86,7 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 	if lacking|kept == 0 {
 		return false
 	}
-	wait, holdDown := r.longestWait(b, seen.At), b.Profile.HoldDown(set.TTL)
+	wait, holdDown := r.longestWait(b, seen.At)+2*gap, b.Profile.HoldDown(set.TTL)
 	unseenFor := wait
 	if !showsTimers {
 		unseenFor += holdDown + wait
@@ -115,6 +118,48 @@ func (r *Roster) hasLetProbesPass(b *Behaviour, showsTimers bool) bool {
 		overdue := keyset.Span{From: l.PendingSince + holdDown, To: seen.At}
 		return l.Key&pending&lacking != 0 && b.RunsIn(overdue, set.Bytes) > wait
 	})
+}
+
+// overdueHelp returns what takes away its repair or its helper, if that should have mended what its last look shows.
+func (r *Roster) overdueHelp(b *Behaviour) (forgo func(*Behaviour)) {
+	repair, every := b.At(b.ObservedAt).RepairAfter, b.AnchorRefresh.Every
+	if repair == 0 && b.AnchorRefresh == (AnchorRefresh{}) {
+		return nil
+	}
+	var failed int64
+	failing := keyset.Span{From: r.lacksSignerFrom(b) + 2*r.longestWait(b, b.ObservedAt), To: b.ObservedAt}
+	if failing.From < failing.To {
+		failed = b.RunsIn(failing, r.setAt(failing.To).Bytes)
+	}
+	tracks := every > 0 && !b.TracksKeys() && b.State != Lost
+	owner := repair > 0 && failed > repair
+	helper := every > 0 && failed > 2*every || tracks && r.hasLetProbesPass(b, false, every) ||
+		b.AnchorRefresh.AtStart && failed > 0 && b.Restarts.Before(failing.To) > failing.From
+	if !owner && !helper {
+		return nil
+	}
+	return func(b *Behaviour) {
+		if owner {
+			b.RepairAfter = 0
+		}
+		if helper {
+			b.AnchorRefresh = AnchorRefresh{}
+		}
+	}
+}
+
+// lacksSignerFrom returns since when no key of its last look has signed. It returns the look's own date if one still
+// does, or if none ever did, since it may then have lost its keys just before.
+func (r *Roster) lacksSignerFrom(b *Behaviour) int64 {
+	trusted, _ := b.Observation(len(b.SeenBefore)).Shown()
+	from := b.ObservedAt
+	for _, set := range slices.Backward(r.timeline.Sets[:r.timeline.SetAt(from)+1]) {
+		if (set.Signers|set.BadSigners)&^set.Revoked&trusted != 0 {
+			return from
+		}
+		from = set.From
+	}
+	return b.ObservedAt
 }
 
 // stuckFrom returns the date of its last look. If that repeats the one before, a row leaves out the looks between them,

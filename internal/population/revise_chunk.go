@@ -87,6 +87,9 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventor
 	given.Partial = !v.adding
 	for _, r := range rows {
 		r.Fill(given)
+		if r.LeftBlank && given.Partial { // Its date would pass for a look at the keys.
+			given.Row[value.ObservedAt] = ""
+		}
 		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {
 			return value.Within(input.Quote(r.ID), err).At(v.files[r.File], int(r.Line))
 		}

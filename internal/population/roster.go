@@ -61,6 +61,7 @@ type Roster struct {
 	drawnCaches  sync.Map  // index to *drawnCache
 	variants     *sync.Map // variant to *profile.Profile
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	readers      sync.Pool // of *recordReader, since SpeaksForAll is asked about ids in order
 	kept         *keptTables
 	searched     *memo.Memo[searchedShard, *table]
 	partialOnce  sync.Once

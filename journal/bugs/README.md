@@ -90,6 +90,7 @@ A list said which cases need care, and whatever it forgot passed as harmless. Th
 | [a-quiet-life-was-a-short-list](a-quiet-life-was-a-short-list.md) | A `go` rested on an hour, where a life was not on the list of eventful ones |
 | [amendment-skipped-checks](amendment-skipped-checks.md) | An amendment skipped checks |
 | [budget-sealed-a-false-no-go](budget-sealed-a-false-no-go.md) | A play's budget sealed a false no-go |
+| [capture-doubted-an-added-host](capture-doubted-an-added-host.md) | A capture put a host in doubt that an update had added |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
 | [dates-of-settings-passed-the-gate](dates-of-settings-passed-the-gate.md) | The gate missed the dates of settings |
 | [denial-arrived-without-tcp](denial-arrived-without-tcp.md) | A truncated denial arrived from a root without TCP |
@@ -229,6 +230,7 @@ Where the evidence was silent, the likeliest or kindest reading was taken as sur
 | [observation-gave-a-second-sighting](observation-gave-a-second-sighting.md) | An observed pending key always counted as seen twice |
 | [observation-moved-a-helpers-restart](observation-moved-a-helpers-restart.md) | An observation moved a helper's restart out of trouble |
 | [one-site-passed-for-a-fact](one-site-passed-for-a-fact.md) | A source's only site passed for a fact, although others were not captured |
+| [overdue-repair-came-all-the-same](overdue-repair-came-all-the-same.md) | A repair that was seen to be overdue came all the same |
 | [private-root-had-public-defaults](private-root-had-public-defaults.md) | Defaults that suit only the public root were taken for sound |
 | [providers-resolver-was-left-out](providers-resolver-was-left-out.md) | The resolver that a site's host asks was taken for the server |
 | [quiet-ipv6-servers-were-merged](quiet-ipv6-servers-were-merged.md) | Three quiet IPv6 servers became one resolver |
@@ -541,6 +543,7 @@ A reader took a file, a packet or a flag for something else, or passed over a pa
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
 | [api-replaced-bytes-that-are-not-utf-8](api-replaced-bytes-that-are-not-utf-8.md) | The API replaced bytes that are not UTF-8, and saved the result |
 | [binds-signed-key-response-was-one-zone](binds-signed-key-response-was-one-zone.md) | BIND's signed key response was read as one zone |
+| [blank-cell-lifted-a-lag](blank-cell-lifted-a-lag.md) | A blank cell in a dated sheet lifted a lag |
 | [captures-were-left-out-in-silence](captures-were-left-out-in-silence.md) | Sites, files and packets were left out without a word |
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [coloured-line-lost-its-key](coloured-line-lost-its-key.md) | A line with a colour code lost its key in silence |

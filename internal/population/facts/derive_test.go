@@ -234,3 +234,15 @@ func TestADatedSettingIsEvidenceOfThatDate(t *testing.T) {
 		t.Errorf("its retraction gives %+v", d)
 	}
 }
+
+func TestABlankCellOfADatedCountIsNoLook(t *testing.T) {
+	t.Parallel()
+	const registered = "id,software,users\na,unbound,7"
+	for rows, isLook := range map[string]bool{
+		"id,users,observed_at\na,,60d": false, "id,observed_at\na,60d": true, "id,learned,observed_at\na,,60d": true,
+	} {
+		if got := written(t, after(t, registered, rows)); strings.Contains(got, "observed_at") != isLook {
+			t.Errorf("after %q:\n%s", rows, got)
+		}
+	}
+}

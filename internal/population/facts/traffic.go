@@ -153,13 +153,22 @@ func (r *rowReader) traffic() {
 }
 
 // captured reports whether only the root's traffic has registered the resolver, and whether it fetched the keys there.
+// Updates have no order, so of one that they have added, the source with the earliest date has registered it.
 func (d *derivation) captured() (only, fetches bool) {
+	seen, described := keyset.Never, keyset.Never
 	for i := range d.facts {
-		if f := &d.facts[i]; f.Field == fieldTraffic {
-			only, fetches = true, fetches || f.Value == fetchesKeys
+		switch f := &d.facts[i]; {
+		case f.Field == fieldTraffic:
+			seen, fetches = min(seen, f.Dates.first()), fetches || f.Value == fetchesKeys
+			only = true
+		case d.registered == nil && f.Field == value.Software && f.Source != Signal && f.Value != "" && f.isDated():
+			described = min(described, f.Dates.first())
 		}
 	}
-	return only && (d.registered == nil || IsSignal(d.registered.Row[value.Source])), fetches
+	if d.registered != nil {
+		return only && IsSignal(d.registered.Row[value.Source]), fetches
+	}
+	return only && seen <= described, fetches
 }
 
 // trafficWays adds the ways that stay open for such a resolver under any plan.

@@ -29,3 +29,16 @@ func TestASiteIsAssumedForAsLongAsOnlyPartialCapturesGiveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACaptureDoubtsNoHostThatAnEarlierUpdateDescribed(t *testing.T) {
+	t.Parallel()
+	const capture = "id,source,observed_at,updates,assumed\na,traffic,60d,opaque,learned"
+	for date, doubted := range map[string]bool{"50d": false, "70d": true} {
+		host := "id,software,learned,observed_at\na,unbound,K1 K2," + date
+		for _, rows := range [][]string{{host, capture}, {capture, host}} {
+			if got := written(t, after(t, "id\nb", rows...)); strings.Contains(got, "tcp: false") != doubted {
+				t.Errorf("after %q:\n%s", rows, got)
+			}
+		}
+	}
+}

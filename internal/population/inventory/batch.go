@@ -27,8 +27,8 @@ type batch struct {
 	id, group string
 	// given is that of the current row.
 	given value.FieldSet
-	// asksSoftware is set once a row has had that column, even an empty one.
-	asksSoftware bool
+	// asked holds the fields for which a row has had a column, even an empty one.
+	asked value.FieldSet
 }
 
 // A recentCell says where a column's text is encoded in the batch's bytes.
@@ -60,7 +60,9 @@ func (b *batch) begin(before Origin) {
 
 // note records that the current row has a column, and whether it fills that in.
 func (b *batch) note(column int, blank bool) {
-	b.asksSoftware = b.asksSoftware || column == value.Software
+	if 0 <= column && column < value.FieldCount {
+		b.asked |= 1 << column
+	}
 	switch {
 	case blank || column < 0:
 	case column < value.FieldCount:

@@ -176,6 +176,37 @@ func TestTheOwnerOfAStuckResolverGoesByItsLook(t *testing.T) {
 	}
 }
 
+func TestHelpThatALookShowsToBeOverdueMayNeverCome(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(40), "{publish: [A], sign: [A]}", fmt.Sprintf(
+		"{id: publish, at: %s, publish: [B]}, {id: switch, at: %s, sign: [B]}, {id: review, at: %s}",
+		dayAfter(1), dayAfter(20), date(35)))
+	const holdDown, beforeSwitch, soon, late = 4, 18, 21, 25
+	for _, c := range []struct {
+		help      string
+		seen      int
+		isOverdue bool
+	}{
+		{"repair_after: 7d", beforeSwitch, false},
+		{"repair_after: 7d", soon, false},
+		{"repair_after: 7d", late, true},
+		{"updates: manual, repair_after: 7d", soon, false},
+		{"updates: manual, repair_after: 7d", late, true},
+		{"updates: manual, repair_after: 7d, installs: [{at: 120d, anchors: [B]}]", late, false},
+		{"updates: manual, anchor_refresh: {every: 1d}", holdDown, false},
+		{"updates: manual, anchor_refresh: {every: 1d}", beforeSwitch, true},
+		{"updates: manual, anchor_refresh: {every: 1d}", late, true},
+		{"updates: manual, anchor_refresh: {every: 1d}, repair_after: 7d", beforeSwitch, false},
+		{"updates: manual, anchor_refresh: {at_start: true}, restarts: [{at: 120d}]", late, false},
+		{"updates: manual, anchor_refresh: {at_start: true}, restarts: [{every: 7d}]", late, true},
+	} {
+		people := fmt.Sprintf("groups: [{name: g, count: 1, anchors: [A], observed_at: %s, %s}]", date(c.seen), c.help)
+		_, records := verdictsOf(t, text, people)
+		if got := records["review"][0].Verdict; (got != verdict.Validates) != c.isOverdue {
+			t.Errorf("seen on %s with %s, the verdict is %s", date(c.seen), c.help, got)
+		}
+	}
+}
+
 // In each of these cases, a cache is seen before the later start without the key that signs.
 func TestTheStartChangesNoReadingOfALook(t *testing.T) {
 	for _, seed := range []uint64{5600270, 5600585, 5600880, 5601316} {

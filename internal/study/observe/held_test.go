@@ -151,6 +151,19 @@ func TestANeighboursImportedSignalLiftsNoLag(t *testing.T) {
 	}
 }
 
+func TestADateWithoutKeysLiftsNoLag(t *testing.T) {
+	for keys, lags := range map[string]bool{"": true, "K1 K2": false} {
+		r := newNamed(t, "bank,50000\n")
+		updating("id,learned,observed_at\nbank,K1 K2,2027-06-04\n")(r)
+		r.save(june(10, "bank 1"))
+		updating("id,learned,observed_at\nbank," + keys + ",2027-06-12\n")(r)
+		r.save(june(13))
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags {
+			t.Errorf("after a row with %q: %q", keys, got)
+		}
+	}
+}
+
 func TestPostedNewsDoesNotEndTheWaitForAnAddress(t *testing.T) {
 	r := newNamed(t, "192.0.2.0/24,50000\n")
 	lag, neighbour := june(5, "192.0.2.1 1"), june(10, "192.0.2.2 1,2")

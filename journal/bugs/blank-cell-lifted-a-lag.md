@@ -1,0 +1,13 @@
+# A blank cell in a dated sheet lifted a lag
+
+**Found by** scenarios written by hand, which send what is no news of a resolver after a saved lag.
+
+**How it showed.** A sheet `id,users,observed_at` had no count for a bank whose signals lacked the new key. The lag went, and `revoke` needed no reason. For a healthy resolver that nobody had observed, such a row made the switch a `no-go`.
+
+**Cause.** A row with nothing but a date repeats the last observation, or else the first anchors. The gate took that for a newer observation, although it repeats one from before the lack.
+
+**Fix.** Only a look that gives keys is news for a lag. And in a file with columns for other fields and none for keys, an update's date alone is no look. Refusing such rows would have broken the files that use them to repeat a look.
+
+**Tests.** `TestADateWithoutKeysLiftsNoLag`, `TestABlankCellOfADatedCountIsNoLook`.
+
+**Cost.** A comparison reads the facts of each lacking resolver that has been observed since. It keeps their chunk open meanwhile.
