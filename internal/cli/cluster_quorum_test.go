@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -67,4 +69,28 @@ func TestAChangeOutlastsANewLeadersRefusal(t *testing.T) {
 	if _, err := (members{Client: admin, home: home}).change(t.Context(), replica.Change{Remove: "replica-2"}); err != nil {
 		t.Error(err)
 	}
+}
+
+// The journal cannot spare two of four voters, until one is removed. So its refusal lasts as long as the test likes.
+func TestACommandThatRunsTheReplicasOutlastsAWantOfAQuorum(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 4, 1))
+	spare := replica.Change{Spare: []string{"replica-3", "replica-4"}}
+	must.Have(0, withMembers(t.Context(), home, func(ctx context.Context, m members) error {
+		if _, err := m.Change(ctx, spare); !replica.LacksQuorum(err) {
+			t.Fatalf("the journal says %v", err)
+		}
+		answer := make(chan error, 1)
+		go func() {
+			_, err := m.change(ctx, spare)
+			answer <- err
+		}()
+		time.Sleep(2 * electionPatience)
+		_, err := m.change(ctx, replica.Change{Remove: "replica-4"})
+		if err := errors.Join(err, <-answer); err != nil {
+			t.Error(err)
+		}
+		return nil
+	}))
 }

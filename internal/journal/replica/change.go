@@ -175,6 +175,7 @@ func (c *Core) checkQuorum(next Roster, spared ...string) error {
 		len(voters), strings.Join(absent, " and ")).WithFix("first start or remove those that are down")
 }
 
+// quorumRefusal stands in for a code, which the entries of the last release's leaders do not have.
 const quorumRefusal = "the journal would lose its quorum"
 
 // LacksQuorum reports whether a change was refused for want of able voters, which passes if they are only slow.
