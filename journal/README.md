@@ -107,6 +107,7 @@ Read these ten first:
 | [distant-replicas](distant-replicas.md) | How the journal spans continents, and outlasts slow disks |
 | [restarts-and-elections](restarts-and-elections.md) | Why a follower's restart costs no election |
 | [schedules-at-a-distance](schedules-at-a-distance.md) | How the fault tests run at a distance, and every such run |
+| [aiming-at-a-distant-step](aiming-at-a-distant-step.md) | How the distant fault tests came to catch a lost write, and which planted double counts a play's roles catch |
 | [trying-restarts](trying-restarts.md) | What broke in the changes to restarts, and what held |
 | [checking-the-distant-journal](checking-the-distant-journal.md) | What a second look at the distant journal and its tests found |
 | [a-crowd-costs-the-journal-little](a-crowd-costs-the-journal-little.md) | What a crowd of workers costs the journal |
@@ -154,6 +155,7 @@ Read these ten first:
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
+| [flakes-on-a-crowded-machine](flakes-on-a-crowded-machine.md) | Why three tests failed once under load |
 | [checking-the-changed-tests](checking-the-changed-tests.md) | Which changes to tests were loosenings |
 | [ci-stages](ci-stages.md) | How CI keeps its timed tests from starving |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |

@@ -35,7 +35,7 @@ These are single runs of `TestSchedules`, with bugs from `sabotage_test.go`, at 
 | Let a rolled-back replica vote | Caught with seed 2 as two histories, and missed with seed 1 | **Missed** with seed 2, and by the first version with both seeds |
 | Commit on the leader's disk alone | Not run | **Missed** with seed 2: no violation in 19,222 calls. It failed only for a patience cut to three minutes. |
 
-A distant run has so few acknowledged writes that it is weak evidence against their loss. The old test had the same faults and no more writes. At a distance, that promise rests on `test/simulation`.
+A distant run has so few acknowledged writes that it is weak evidence against their loss. The old test had the same faults and no more writes. [Three staged stories](aiming-at-a-distant-step.md) have since caught all three.
 
 ## The replica
 

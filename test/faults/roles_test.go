@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -51,7 +52,6 @@ func TestACoordinatorThatAddsUp(t *testing.T) {
 func TestASpare(t *testing.T) {
 	size := rig.Size{Replicas: 3, Coordinators: 2, Workers: 18, Small: true, CoordinatorThreads: 8}
 	strikeARole(t, "spares", size, func(p *stagedPlay, fault nodeFault) bool {
-		const casts = "cast a troupe"
 		spare, found := p.awaitLogged(p.cluster.Workers(), casts, `"spare":true`)
 		if !found || !p.strike(spare, fault) {
 			return false
@@ -64,10 +64,36 @@ func TestASpare(t *testing.T) {
 				p.strike(worker, fault)
 			}
 		}
-		_, found = p.awaitLogged(p.cluster.Coordinators(), "a spare has taken a troupe over")
+		_, found = p.awaitLogged(p.cluster.Coordinators(), takesOver)
 		return found
 	})
 }
+
+// TestAWorkerWithASpare strikes one of the crew after another, until a spare takes over. So the conductor mostly stays,
+// and what that spare plays reaches the report. After the loss of a whole crew, another often plays it all again.
+func TestAWorkerWithASpare(t *testing.T) {
+	size := rig.Size{Replicas: 3, Coordinators: 2, Workers: 24, Small: true, CoordinatorThreads: 8}
+	strikeARole(t, "spares", size, func(p *stagedPlay, fault nodeFault) bool {
+		coordinators := p.cluster.Coordinators()
+		conductor, found := p.awaitLogged(coordinators, "finished an exchange", `"afresh":false`)
+		for _, worker := range p.cluster.Workers() {
+			if !found || !p.hasLogged(worker, casts, `"spare":false`) || p.hasLogged(worker, casts, `"spare":true`) {
+				continue
+			}
+			p.strike(worker, fault)
+			named := `"worker":"` + nodeName.FindStringSubmatch(worker.Log())[1]
+			_, found = p.awaitLogged(coordinators, named)
+			if p.hasLogged(conductor, takesOver) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+const casts, takesOver = "cast a troupe", "a spare has taken a troupe over"
+
+var nodeName = regexp.MustCompile(`"node":"([^"]+)"`)
 
 // A stagedPlay is that of the records, in the striker's latest rehearsal.
 type stagedPlay struct {
@@ -100,6 +126,7 @@ func strikeARole(t *testing.T, folder string, size rig.Size, story func(*stagedP
 			if !hit {
 				t.Error("no node was struck in that role")
 			}
+			s.expectNoOverlap()
 			b.judge(t, s.operator.Session, dir)
 		})
 	}

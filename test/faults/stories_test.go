@@ -50,7 +50,7 @@ func newSizedStage(t *testing.T, size rig.Size, cores, stories int) *stage {
 	t.Helper()
 	t.Parallel()
 	s := &stage{bench: newBench(t, "testdata", 1), t: t, dir: evidenceDir(t)}
-	s.cores = cores
+	s.cores, s.distance = cores, size.Distance
 	s.Cluster = s.startSized(t, s.dir, size)
 	s.Client = s.newSession(*patienceFlag, s.Operators[0]).Client("operator", 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(2*stories)**patienceFlag)

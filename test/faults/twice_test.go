@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,10 +26,17 @@ func withoutRelays(t *testing.T, story func(*striker)) {
 	b, dir := newBench(t, "testdata/shards", *seedFlag), evidenceDir(t)
 	s := b.newStriker(t, dir, rig.Size{Replicas: 3, Coordinators: 1, Workers: 3})
 	story(s)
-	if s.cluster.Node("coordinator-1").Logged("cover the same shard") {
-		t.Error("two results cover the same shard, which only a further try has mended")
-	}
+	s.expectNoOverlap()
 	b.judge(t, s.operator.Session, dir)
+}
+
+func (s *striker) expectNoOverlap() {
+	s.t.Helper()
+	for _, n := range slices.Concat(s.cluster.Coordinators(), s.cluster.Workers()) {
+		if n.Logged("cover the same shard") {
+			s.t.Errorf("two results cover the same shard at %s, which only a further try has mended", n.Name)
+		}
+	}
 }
 
 // The third worker dies with its first result unsent, so that two others' results are joined to make up for it.

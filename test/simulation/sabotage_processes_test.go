@@ -27,6 +27,16 @@ const (
 	countedTwice = "fault-free|cover the same shard"
 )
 
+var hearTwice = bug{
+	name: "hear a troupe's answer twice", file: "cluster/crew/company.go", from: "c.learn(x, answers)",
+	to: "answers = append(answers, answers[0])", caughtAs: countedTwice,
+}
+
+// joinNothing keeps a range that is vacant twice from being mended.
+var joinNothing = bug{
+	file: "cluster/crew/deal.go", from: "dispatch.JoinRanges(c.vacant)", to: "[]dispatch.Range(c.vacant)",
+}
+
 // processBugs have the flags of the fault test that must catch them. One without a file is that of bugs by its name.
 var processBugs = []struct {
 	flags string
@@ -34,11 +44,23 @@ var processBugs = []struct {
 }{
 	{"-run TestADeposedLeadersSeal/sealing", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
 	{"-run TestADeposedLeadersSeal/playing", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
+	// Its heartbeats also commit entries that a follower lacks, at which Raft panics.
+	{"-run OnlyItsLeaderHolds/200ms", bug{
+		name: "commit on the leader's disk alone", caughtAs: "only its leader holds was acknowledged|ended by itself",
+	}},
+	{"-run HasForgottenAStep/200ms", bug{name: "let a rolled-back replica vote", caughtAs: "was elected"}},
+	{"-run HasMissedAStep/200ms", bug{ // With no barrier at all, the coordinators keep the founders from beginning.
+		name: "read without a barrier once caught up", file: "journal/replica/requests.go",
+		from: "ready := r.confirmed && r.index <= c.applied", to: "ready := c.caughtUp", caughtAs: "saved steps stay",
+	}},
 	{inRepeats, bug{name: "count a repeated result", caughtAs: countedTwice}},
 	{inRepeats, bug{name: "hand the leader a repeated result", caughtAs: countedTwice}},
-	{inRepeats, bug{
-		name: "hear a troupe's answer twice", file: "cluster/crew/company.go", from: "c.learn(x, answers)",
-		to: "answers = append(answers, answers[0])", caughtAs: countedTwice,
+	{inRepeats, hearTwice},
+	{"-run ThatConducts/killed", hearTwice},
+	{"-run WithASpare/killed", bug{
+		name: "cast a troupe again that a spare has taken over", file: "cluster/crew/spare.go",
+		from: "x.pass(s, h)", to: "x.pass(s, h)\nc.vacant = append(c.vacant, s.Shards)",
+		caughtAs: countedTwice, also: &joinNothing,
 	}},
 	{"-run ThatAddsUp/killed", bug{
 		name: "add a repeated answer to a sum", file: "cluster/crew/gather.go", from: "troupe.Sum(answers)",
@@ -48,8 +70,7 @@ var processBugs = []struct {
 	{"-run TroupesAreCastTwice", bug{
 		name: "keep a troupe that was given up", file: "cluster/crew/company.go",
 		from: "c.vacant = append(c.vacant, s.Shards)", to: "c.vacant = append(c.vacant, s.Shards, s.Shards)",
-		caughtAs: countedTwice,
-		also:     &bug{file: "cluster/crew/deal.go", from: "dispatch.JoinRanges(c.vacant)", to: "[]dispatch.Range(c.vacant)"},
+		caughtAs: countedTwice, also: &joinNothing,
 	}},
 	{inApprovals, bug{name: "count one's own approval", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "count the approval of another reason", caughtAs: "step of .* must be refused"}},

@@ -45,13 +45,20 @@ func (c Client) newRequest(call record.Call, since uint64) request {
 	return request{call, path, must.Have(json.Marshal(fields))}
 }
 
+// Send makes a write over HTTP, once, at one replica.
+func (c Client) Send(ctx context.Context, replica string, call record.Call) *record.Call {
+	return c.send(ctx, replica, c.newRequest(call, 0))
+}
+
+func (c Client) send(ctx context.Context, replica string, r request) *record.Call {
+	return c.record(&r.call, func() { c.member.exchange(ctx, &r.call, http.MethodPost, replica, r.path, r.body) })
+}
+
 // postOnce sends a copy to any replica, and often gives up on it early.
 func (p *player) postOnce(ctx context.Context, r request) *record.Call {
 	briefly, cancel := context.WithTimeout(ctx, p.upTo(p.Timeout/3))
 	defer cancel()
-	return p.record(&r.call, func() {
-		p.member.exchange(briefly, &r.call, http.MethodPost, p.anyReplica(), r.path, r.body)
-	})
+	return p.send(briefly, p.anyReplica(), r)
 }
 
 // post sends copies until one is answered.

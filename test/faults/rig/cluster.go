@@ -112,6 +112,20 @@ func (c *Cluster) problem(err error) {
 	}
 }
 
+// WhileSound returns a context that also ends once Stop has something to tell, so that no wait for a dead node is long.
+func (c *Cluster) WhileSound(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for sound := true; sound && clients.Sleep(ctx, 100*time.Millisecond); {
+			c.mu.Lock()
+			sound = len(c.problems) == 0
+			c.mu.Unlock()
+		}
+	}()
+	return ctx
+}
+
 func (c *Cluster) nodes() []*node { return slices.Concat(c.replicas, c.coordinators, c.workers) }
 
 // Site returns the folder of the cluster's authority.

@@ -66,11 +66,14 @@ func (n *network) sever(c cut) (heal func()) {
 	}
 }
 
+// inEachBatch is a part of the sender's title, which every batch of a replica's stream has.
+const inEachBatch = " (replica-"
+
 // weight is the size of a message. Only the first batch of a replica's stream describes its types, but each counts as
 // if it did, so that one size tells heartbeats from writes.
 func weight(data []byte) int {
 	const typeBytes = 640
-	if bytes.Contains(data, []byte(" (replica-")) && !bytes.Contains(data, []byte("Messages")) {
+	if bytes.Contains(data, []byte(inEachBatch)) && !bytes.Contains(data, []byte("Messages")) {
 		return len(data) + typeBytes
 	}
 	return len(data)

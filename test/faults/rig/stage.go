@@ -284,6 +284,11 @@ func (r Replica) Lag() (heal func()) {
 	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}, resets: true})
 }
 
+// Mute holds back its part in the journal's protocol. It still answers the other replicas' questions.
+func (r Replica) Mute() (heal func()) {
+	return r.cluster.network.sever(cut{from: []string{r.node.name}, to: names(r.cluster.replicas), naming: inEachBatch})
+}
+
 // CopyDisk takes the copy for RollBack.
 func (r Replica) CopyDisk() { r.node.copyDisk() }
 
