@@ -121,7 +121,7 @@ func drawChange(random *rand.Rand, next terms) write {
 	var rows string
 	for id, most := range [...]int{150, 40, 150, 60, 30_000, 10_000} {
 		if random.IntN(3) == 0 {
-			rows += fmt.Sprintf("%s,%d\n", []string{bankAt, cafeAt, "homes", "shop", "isp", "new"}[id], random.IntN(most))
+			rows += fmt.Sprintf("%s,%d,\n", []string{bankAt, cafeAt, "homes", "shop", "isp", "new"}[id], random.IntN(most))
 		}
 	}
 	if random.IntN(4) == 0 {
@@ -135,7 +135,7 @@ func drawChange(random *rand.Rand, next terms) write {
 	}
 	request := service.AmendRequest{Plan: next.plan(), Reason: "a census"}
 	if rows != "" {
-		request.Update = csv("id,users\n" + rows)
+		request.Update = csv("id,users,# no totals\n" + rows) // One may happen to have the sum of the others.
 	}
 	return write{fmt.Sprintf("%q with %+v", rows, next), func(r record) { r.amend(request) }}
 }
