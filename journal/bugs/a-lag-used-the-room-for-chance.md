@@ -14,6 +14,8 @@ Found by: reading the gate's margin, and then on the real program.
 | Have a coordinator try the drift again for the gate | Not built. A lag needs a number, and each update would cost another pass. |
 | Replay one resolver's luck on top of it too | Rejected. The drift already has one draw of that resolver, so a large one would count twice. |
 
-**Tests.** `TestTheMarginLeavesAGoItsRoomForChance`, seen to fail before, and `TestDriftAndChanceAddUp`.
+**Wrong guess.** At first any sample that cleared a `go` gave the figure. In the coarsest, one resolver stands for the whole margin, so `halvard` at 2% kept 75,982 of 2,840,968 users in `publish`. That sample now clears a `go` only if it leaves seven eighths of the margin.
 
-**Cost.** The phase is judged once for both, where it was twice. Where a sample clears a `go`, the gate keeps more room than everybody's play would ask for, so a lag may come early. Gains by the drift no longer count in fractions of a user.
+**Tests.** `TestTheMarginLeavesAGoItsRoomForChance` and `TestACoarseSampleTakesNoRoomThatChanceDoesNotNeed`, seen to fail before, and `TestDriftAndChanceAddUp`.
+
+**Cost.** The phase is judged once for both, where it was twice. Where the second sample clears a `go`, it counts each resolver twice, and the gate keeps more room than everybody's play would ask for, so a lag may come early. Gains by the drift no longer count in fractions of a user.

@@ -16,6 +16,6 @@ Found by: reading, and then a test.
 
 **Tests.** `TestALackCountsOnEverySeed` and `TestAJumpIsAsForecastOnlyIfItIsOnEverySeed`, seen to fail before. Their first versions passed without the fix, since on their first seed nobody failed.
 
-**Cost.** A review takes one forecast and one comparison for each seed. A coordinator keeps up to 16 forecasts, as its memory allows. A record with several seeds and a saved log needs a coordinator for its seal even if it was never amended.
+**Cost.** A review takes one forecast and one comparison for each seed. With 500,000 resolvers, 5 seeds, a log of 100,000 and no cluster, on 32 cores, `observe --save` at the gate took 1.1 to 2.0 s for 0.4 to 0.8, and 13 to 17 processor seconds for 2.3 to 3.1. An update of one row took 14 to 17 for 5.4 to 6.3. A coordinator keeps up to 16 forecasts, as its memory allows. A record with several seeds and a saved log needs a coordinator for its seal even if it was never amended.
 
 **Left.** A lag on a further seed that only news from after the step has lifted does not count. A jump is weighed with the first seed's users.
