@@ -18,4 +18,4 @@ Found by: reading the gate's margin, and then on the real program.
 
 **Tests.** `TestTheMarginLeavesAGoItsRoomForChance` and `TestACoarseSampleTakesNoRoomThatChanceDoesNotNeed`, seen to fail before, and `TestDriftAndChanceAddUp`.
 
-**Cost.** The phase is judged once for both, where it was twice. Where the second sample clears a `go`, it counts each resolver twice, and the gate keeps more room than everybody's play would ask for, so a lag may come early. Gains by the drift no longer count in fractions of a user.
+**Cost.** On 32 cores `halvard` at 2% took 269 to 275 processor seconds, and 277 to 284 before, in three runs each. Its `publish` now leaves the gate 2,553,977 users. Where the second sample clears a `go`, it counts each resolver twice, and the gate keeps more room than everybody's play would ask for, so a lag may come early. Gains by the drift no longer count in fractions of a user.

@@ -250,8 +250,8 @@ func TestLacksAndJumpsAreWeighedOnTheStepsRealDate(t *testing.T) {
 	}
 }
 
-// The bank fetches the keys during the signer's fault at about one hour in twelve, but not by its drift, which would
-// use up the margin before any replay. The others do not count.
+// The bank fetches the keys during the signer's fault at about one hour in twelve. On day 70 it does so by its drift,
+// which may use up the margin before any replay. The others do not count.
 func TestLuckIsWeighedOnTheOneMargin(t *testing.T) {
 	testsize.Long(t)
 	const small = "groups: [{name: small, count: 200, users: 50, validation: 'off'}]"
@@ -264,11 +264,15 @@ func TestLuckIsWeighedOnTheOneMargin(t *testing.T) {
 		"its own":         {"bank,150,unbound,,,,,\n", all(updating("id,users,learned,observed_at\nbank,10,K1 K2,2027-06-02\n"))},
 		"those behind it": {"bank,0,unbound,,,,,\nhomes,150,dnsmasq,,K1 K2,bank,,\n", all(updating("id,users\nhomes,10\n"))},
 	} {
-		for faults, want := range map[string]bool{"": false, "{from: 71d, for: 2h, kind: bad-signatures}": true} {
+		for faults, want := range map[string]string{
+			"": "",
+			"{from: 70d, for: 2h, kind: bad-signatures}": "may be a go only because",
+			"{from: 71d, for: 2h, kind: bad-signatures}": "left room for the luck of",
+		} {
 			first := usualTerms
 			first.faults, first.limits = faults, "users_failing: 1%, except: [validation-off]"
 			got := newOnTerms(t, first, c.rows, small).after(c.writes...)
-			if strings.Contains(got, "left room for the luck of") != want || !want && got != "" {
+			if !strings.Contains(got, want) || want == "" && got != "" {
 				t.Errorf("with %s and the faults %q: %q", name, faults, got)
 			}
 		}
