@@ -49,7 +49,7 @@ func PrefixIn(id string) netip.Prefix {
 	return netip.PrefixFrom(address, n.bits).Masked()
 }
 
-// CheckID refuses one that looks like an address and cannot be read as one, since no signal would find it.
+// CheckID refuses one that looks like an address or a network, but that no signal would find.
 func CheckID(id string) *fault.Error {
 	_, err := checkedSource(id)
 	return err
@@ -58,6 +58,12 @@ func CheckID(id string) *fault.Error {
 // checkedSource is PlainID and CheckID.
 func checkedSource(id string) (string, *fault.Error) {
 	n, isAddress := parseName(id)
+	if n.bits > 0 {
+		if network, err := netip.ParsePrefix(n.source); err == nil && network != PrefixOf(network.Addr()) {
+			return n.source, fault.BadInputf("%s is a network that no signal would find", input.Quote(id)).
+				WithFix("write the resolver's address, its /24 or its /64, or use a name")
+		}
+	}
 	if isAddress || !hasDotOrColon(id) || !likeAddress.MatchString(n.source) || endsInDomain(n.source) {
 		return n.source, nil
 	}
@@ -69,8 +75,11 @@ func hasDotOrColon(text string) bool {
 	return strings.Contains(text, ".") || strings.Contains(text, ":")
 }
 
+// scheme is that of a URL, or a protocol as tools print it before an address.
+const scheme = `([\w+-]+:/|(udp|tcp|tls|dns|ip)v?[46]?[:/= ])`
+
 var (
-	likeAddress = regexp.MustCompile(`(?i)^\W*(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)
+	likeAddress = regexp.MustCompile(`(?i)^\W*(` + scheme + `\W*)?(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)
 	dottedName  = regexp.MustCompile(`^[\pL\pM\w.-]+\.(\pL{2,})$`)
 )
 

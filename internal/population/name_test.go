@@ -1,12 +1,11 @@
 package population_test
 
 import (
-	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -93,7 +92,7 @@ func TestWhatOnlyLooksLikeAnAddressIsRefused(t *testing.T) {
 	for ids, isRefused := range map[string]bool{
 		"192.0.2 192.0.2.256 192.000.002.001 192.0.2.1:70000 192.0.2.1: 192.0.2.0/33 192.0.2.x 192.0.2.xxx " +
 			"192.0.2.1-192.0.2.9 (192.0.2.1) [2001:db8::1 2001:db8::1:40211 2001:db8:0:1 2001:db8::g 192.0.2.1/": true,
-		"1.2.0.192.in-addr.arpa 192.0.2.1.static.example 00:11:22:33:44:55 rack-1.2 1.2 eu/ns1 r1:2": false,
+		"1.2.0.192.in-addr.arpa 192.0.2.1.static.example 00:11:22:33:44:55 rack-1.2 1.2 eu/ns1 r1:2 dns:a ip/1.2": false,
 	} {
 		for id := range strings.FieldsSeq(ids) {
 			_, registered := combine("i.csv", "id\n"+id)
@@ -165,10 +164,22 @@ func TestANewcomerHearsWhatItsSourceHasSignalled(t *testing.T) {
 }
 
 func TestAnIdThatNoSignalFindsIsRefused(t *testing.T) {
-	var wrong error
-	accepted := errors.New("it is accepted")
-	if population.CheckID("192.0.2.0/25") == nil || population.CheckID("udp://192.0.2.7") == nil {
-		wrong = accepted
+	for _, address := range []string{"192.0.2.7", "192.0.2.7:53", "[2001:db8::7]:853", "2001:db8::7", "[::1]"} {
+		for _, form := range []string{"udp://@", "https://@/dns-query", "dns+tls://@", "<TCP:@>", "udp6/@", "ip=@"} {
+			id := strings.Replace(form, "@", address, 1)
+			same(t, []any{id, true}, []any{id, population.CheckID(id) != nil})
+		}
 	}
-	known.Issue(t, wrong, accepted)
+	for _, address := range []netip.Addr{netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("2001:db8::7")} {
+		for bits := 1; bits <= address.BitLen(); bits++ {
+			network := netip.PrefixFrom(address, bits)
+			for _, id := range []string{network.String(), network.Masked().String(), network.Masked().String() + "/bind"} {
+				_, err := combine("i.csv", "id\n"+id)
+				isRefused := bits != population.PrefixOf(address).Bits() && !strings.HasPrefix(id, address.String())
+				if same(t, []any{id, isRefused}, []any{id, err != nil}); err == nil {
+					checkHeard(t, after(t, "id\n"+id+"|"+signalOf(address.String())), true, id)
+				}
+			}
+		}
+	}
 }
