@@ -28,8 +28,8 @@ type hostRow struct {
 	// named is set if any of its keys has a name, and otherTags are those of the rest.
 	named     bool
 	otherTags []uint16
-	// late is set if its state would be stuck, had it been copied today.
-	late bool
+	// ifLate is the note for a state that would be stuck, had it been copied at the latest moment possible.
+	ifLate string
 	// mayHaveState is set if its files do not show whether it keeps one.
 	mayHaveState bool
 	// guessedImage is set if its files do not show all its anchors.
@@ -166,9 +166,8 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		row.opaque(r.Untracked, eitherWay)
 	case r.Updates == host.Automatic && r.State == nil:
 		row.assumeTracking("no state came with it, so it is assumed to follow RFC 5011")
-	case row.late && row.given["updates"] == "":
-		row.assumeTracking(
-			"if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
+	case row.ifLate != "" && row.given["updates"] == "":
+		row.assumeTracking(row.ifLate)
 	}
 	im.undateImage(row)
 	im.noteFetched(row)

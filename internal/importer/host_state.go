@@ -43,7 +43,12 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	}
 	saved := im.savedAt(&s.State)
 	reason := s.stuck(im.copied())
-	row.late = im.Observed.IsZero() && s.stuck(im.Now) != ""
+	switch last := s.lastMomentOf(im.Observed); {
+	case last.IsZero() && s.stuck(im.Now) != "":
+		row.ifLate = "if its files were copied today it is stuck, so they are assumed to be older (use --observed)"
+	case s.mayBeSilentBy(last):
+		row.ifLate = "if it was copied late that day it is stuck, which is assumed not to be so (give --observed the hour)"
+	}
 	if s.failsForNoReason() {
 		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")
 	}
@@ -95,10 +100,8 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 		*doubts = append(*doubts, "its hold-down is dated by a clock whose error is drawn (give it one value)")
 	}
 	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, dated), looks...))
-	// It may have learned more than it could write, and a stale state does not show that a new key is still in use.
-	isStale := reason != "" && !written.IsZero() && written.Before(im.Observed)
-	if isStale && (row.isReadOnly() || s.Plan == nil || !within(trusted, s.states[0].Signers)) {
-		orElse("observed_at: "+input.FormatDate(written), reason)
+	if date, why := s.earlierDate(row, written, dated, reason != ""); why != "" {
+		orElse("observed_at: "+input.FormatDate(date), why)
 	}
 	switch {
 	case len(untaken) > 0:
@@ -124,6 +127,21 @@ func (s *stateReading) rowDate(written time.Time, doubts *[]string) time.Time {
 		return written
 	}
 	return last
+}
+
+// earlierDate returns another date of which a state may speak, and why, or no reason. The gate goes by that one.
+func (s *stateReading) earlierDate(row *hostRow, written, dated time.Time, mayBeStuck bool) (_ time.Time, why string) {
+	if last := s.lastMomentOf(s.Observed); !last.IsZero() && dated.Truncate(24*time.Hour).After(last) {
+		return last, "its state is dated on the day after its copy (correct --observed, or set its clock_offset)"
+	}
+	hasMissedProbe := !s.savedAt(&s.State).IsZero() && s.Observed.Sub(written) > s.patience(s.Observed)/2
+	isStale := !written.IsZero() && written.Before(s.Observed) && (mayBeStuck || hasMissedProbe)
+	hasNewKey := s.Plan == nil || !within(slices.Collect(maps.Keys(s.trusted)), s.states[0].Signers)
+	// It may have learned more than it could write, and a stale state does not show that a new key is still in use.
+	if isStale && (mayBeStuck && row.isReadOnly() || hasNewKey) {
+		why = "it has missed a probe, so its state may no longer be in use"
+	}
+	return written, why
 }
 
 func (row *hostRow) isReadOnly() bool {
@@ -229,8 +247,7 @@ func (s *stateReading) stuck(copied time.Time) string {
 	switch {
 	case !saved.IsZero() && saved.Before(recently):
 		return "its state has not been written for " + over + " (if the copy is that old, use --observed)"
-	case !saved.IsZero() && s.isBehind(copied) && copied.Sub(saved) > patience/2 &&
-		s.lastMomentOf(copied).Sub(saved) > patience:
+	case copied.Sub(saved) > patience/2 && s.mayBeSilentBy(s.lastMomentOf(copied)):
 		return "it had let one probe pass when the day of its copy began (give --observed the hour)"
 	case !s.LastSuccess.IsZero() && s.LastSuccess.Before(succeededSince):
 		return "none of its probes has succeeded for " + over
@@ -257,9 +274,11 @@ func (s *stateReading) stuck(copied time.Time) string {
 	return ""
 }
 
-// isBehind reports whether it lacks a key that is published at a date, or keeps one that is not.
-func (s *stateReading) isBehind(date time.Time) bool {
-	return s.Plan == nil || !slices.Equal(slices.Sorted(maps.Keys(s.trusted)), s.publishedAt(date))
+// mayBeSilentBy reports whether a probe is overdue at a date, and it lacks a published key or keeps one that is not.
+func (s *stateReading) mayBeSilentBy(date time.Time) bool {
+	saved := s.savedAt(&s.State)
+	return !saved.IsZero() && date.Sub(saved) > s.patience(date) &&
+		(s.Plan == nil || !slices.Equal(slices.Sorted(maps.Keys(s.trusted)), s.publishedAt(s.Observed)))
 }
 
 // verifiesFrom reports whether a key that it trusts signed at two dates. Without a plan, it is taken to.

@@ -266,28 +266,31 @@ func TestASlowClockCorrectsAHoldDownThatHasEnded(t *testing.T) {
 	}
 }
 
-// A stock Unbound probes every 12 hours, and each is copied at some time of day 20.
+// A stock Unbound probes every 12 hours, and each is copied at some time of day 5.
 func TestADateWithoutAnHourHidesNoSilence(t *testing.T) {
 	const midnight, pending, valid = 5 - 1.0/24, 1, 2
-	isOpaque := func(silent float64, state int) bool {
-		row := importArchive(t, unboundCopy(midnight-silent, midnight-silent, state, 9, -10),
-			func(o *importer.InventoryOptions) { o.Observed = onDay(5).Add(-time.Hour) })["a"]
-		return row["updates"] == "opaque"
-	}
-	if !isOpaque(0.98, pending) || !isOpaque(0.52, pending) || isOpaque(-0.1, pending) {
-		t.Error("one that lacks a key is to be opaque just if it has let a probe pass by midnight")
-	}
-	if !isOpaque(1.02, valid) || isOpaque(0.98, valid) {
-		t.Error("one that has the root's keys is to be opaque just if it has let two pass")
-	}
-	t.Run("silent since the evening before", func(t *testing.T) {
-		var wrong error
-		believed := errors.New("it is believed")
-		if !isOpaque(0.4, pending) {
-			wrong = believed
+	for _, c := range []struct {
+		silent, hour float64
+		state        int
+		want         string
+	}{
+		{0.98, 0, pending, "stuck"}, {0.52, 0, pending, "stuck"}, {-0.1, 0, pending, "validates"},
+		{0.4, 0, pending, "assumed"}, {0.01, 0, pending, "assumed"},
+		{0.4, 2, pending, "validates"}, {0.4, 23, pending, "stuck"},
+		{1.02, 0, valid, "stuck"}, {0.98, 0, valid, "validates"}, {0.4, 0, valid, "validates"},
+	} {
+		row := importArchive(t, unboundCopy(midnight-c.silent, midnight-c.silent, c.state, 9, -10),
+			func(o *importer.InventoryOptions) { o.Observed = onDay(5).Add(time.Duration(c.hour-1) * time.Hour) })["a"]
+		got := lastVerdict(t, rolloverPlan(t), csvOf(row), "id\na")
+		if strings.Contains(row["candidates"], "manual") {
+			got = "stuck"
+		} else if strings.Contains(row["assumed"], "updates") {
+			got = "assumed"
 		}
-		known.Issue(t, wrong, believed)
-	})
+		if got != c.want {
+			t.Errorf("%+v: it is %s: %v", c, got, row)
+		}
+	}
 }
 
 // The switch is on day 60 and the revocation on day 80. The state has had only the new key since some day.
@@ -381,22 +384,50 @@ func TestAKnotMadeAnewWithBothKeysClearsNoEarlierTime(t *testing.T) {
 	known.Issue(t, wrong, hidden)
 }
 
-// An Unbound trusts the new key at noon on day 19, and is copied then. Its clock is 18 hours fast.
+// checkSeenBy demands that a sound host's row validates, and that the gate takes it for seen no later than some moment.
+func checkSeenBy(t *testing.T, row importer.Cells, by time.Time) {
+	t.Helper()
+	p, own := rolloverPlan(t), csvOf(row)
+	for _, files := range [][2]string{{"id\na", own}, {own, own}} {
+		pop := updated(t, p, files[0], files[1])
+		var drawn population.Resolver
+		must.Have(must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Roster().Shard(0)).Draw(0, &drawn)
+		if got := p.Time(drawn.ObservedAt()); got.After(by) || by.Sub(got) > 24*time.Hour {
+			t.Errorf("it counts as seen on %s, and not by %s:\n%s", got, by, own)
+		}
+		if lastPhase(t, p, pop).Validates == 0 {
+			t.Errorf("it does not validate:\n%s", own)
+		}
+	}
+}
+
+// A host trusts the new key at some hour of day 19, and is copied then. Its clock is fast, and shows day 20.
 func TestAFastClockCarriesNoCopyIntoTheNextDay(t *testing.T) {
-	const midnight, shown = 19 - 1.0/24, 19.5 + 0.75
-	isOfNextDay := func(set string) bool {
-		row := stateRow(t, unboundCopy(shown, shown, 2, 0, shown), midnight, set)
-		return strings.HasPrefix(row["observed_at"], onDay(20).Format(time.DateOnly))
+	const midnight = 19 - 1.0/24
+	random := rand.New(rand.NewPCG(3, 82))
+	for range 6 {
+		fast := 0.05 + 0.9*random.Float64()
+		copied := midnight + 1 - fast*(0.01+0.98*random.Float64())
+		shown := copied + fast
+		for _, files := range []string{unboundCopy(shown, shown, 2, 0, shown), bindCopy(shown+1, shown)} {
+			for _, set := range []string{"", "updates=automatic", fmt.Sprintf("clock_offset=%.0fs", fast*86400)} {
+				checkSeenBy(t, stateRow(t, files, midnight, set), onDay(midnight+1).Add(-time.Second))
+				checkSeenBy(t, stateRow(t, files, copied, set), onDay(midnight+1).Add(-time.Second))
+			}
+		}
 	}
-	if isOfNextDay("clock_offset=18h") {
-		t.Error("its clock_offset does not correct the date")
+}
+
+// Each was last written on day 20, and is copied when one probe is late, but not yet two.
+func TestAStateThatHasMissedAProbeIsSeenAtItsLastWrite(t *testing.T) {
+	for files, interval := range map[string]float64{unboundCopy(20, 20, 2, 0, 10): 0.5, bindCopy(21, 10): 1} {
+		for _, late := range []float64{1.02, 1.5, 1.98} {
+			checkSeenBy(t, stateRow(t, files, 20+late*interval, ""), onDay(20))
+		}
+		if row := stateRow(t, files, 20+0.98*interval, ""); row["updates"] != "automatic" {
+			t.Errorf("before its next probe: %v", row)
+		}
 	}
-	var wrong error
-	late := errors.New("it is dated on the day after its copy")
-	if isOfNextDay("") {
-		wrong = late
-	}
-	known.Issue(t, wrong, late)
 }
 
 // --observed is rounded down, or is the day in another time zone. The switch is on day 60.
