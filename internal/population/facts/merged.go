@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
 )
 
 // Format 2 merged each update into the row, and kept one date for all of it. But a run's journal has every population
@@ -86,7 +87,7 @@ func (w *World) backdated(r Record, update Row, dropped Dates) (_ Record, ok boo
 	}
 	next := r.with(nil)
 	for _, f := range r.Facts {
-		if !f.Retracted && isDropped(f) {
+		if !f.Retracted && isDropped(f) && update.Row[value.Anchors]+update.Row[value.Learned] != "" {
 			f.Dates = f.Dates.sharedWith(dropped)
 			next.Facts = next.Facts.without(&f, f.Row)
 		}
@@ -181,16 +182,18 @@ func (w *World) withoutMergedRepeats(r Record, standing []Fact) (sure Record, un
 		return r, noDate
 	}
 	shown, repeats := w.newLook(event{}, "", ""), Dates("")
+	var had keyset.Keys // A look that lacks one of these may have been entered after the merging.
 	until = noDate
 	for _, e := range everyLook(standing) {
 		l := w.newLook(e, cmp.Or(e.Value, shown.anchors), e.With)
-		switch isRepeat := l.trusted == shown.trusted && l.pending == shown.pending; {
+		isBack := w.hasNewKey(l.trusted & had &^ shown.trusted)
+		switch isRepeat := l.trusted == shown.trusted && l.pending == shown.pending || isBack; {
 		case e.Turn == 0 && e.Source == Operator && e.at <= *w.BlurredUntil && isRepeat:
 			repeats, until = repeats.with(on(e.at)), w.start+input.MaxDuration
 		case e.isDated() && e.isPlainLook() && e.at > repeats.Last():
 			until = min(until, e.at)
 		}
-		shown = l
+		shown, had = l, had|l.trusted
 	}
 	sure.Registered = r.Registered
 	for _, f := range r.Facts {

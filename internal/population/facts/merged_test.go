@@ -152,3 +152,25 @@ func TestAMergedUpdateWithoutKeysIsNoLook(t *testing.T) {
 		}
 	}
 }
+
+func TestABackdatedMergedUpdateOfASettingCorrectsNoLook(t *testing.T) {
+	w := worldOfTwoKeys()
+	versions := []Merged{{}, seenOn(w, 90, automatic), seenOn(w, 80, manual)}
+	versions[1].Row.Row[value.Anchors], versions[2].Row.Row[value.Anchors] = w.asAnchors(3), w.asAnchors(3)
+	if got := w.Derive(w.Unmerge(Record{Registered: &versions[2].Row}, versions)).Row; w.date(got[value.ObservedAt]) != 90*day {
+		t.Errorf("the row is %q", got)
+	}
+}
+
+func TestALackThatIsEnteredLaterMakesNoMergedLookSure(t *testing.T) {
+	w := worldOfTwoKeys()
+	w.BlurredUntil = new(90 * day)
+	record := Record{Facts: Set{
+		{Field: fieldKeys, Value: w.asAnchors(1), Dates: on(70 * day)},
+		{Field: fieldKeys, Value: w.asAnchors(3), Dates: on(50 * day).with(on(90 * day))},
+	}.With(wasMerged)}
+	sure, until := w.withoutMergedRepeats(record, w.standing(nil, record))
+	if got := w.Derive(sure).Row; until != w.start+input.MaxDuration || w.date(got[value.ObservedAt]) != 70*day {
+		t.Errorf("up to second %d, the row may be %q", until, got)
+	}
+}
