@@ -91,13 +91,19 @@ type derivation struct {
 }
 
 // Derive returns the row that a record's facts give. Whatever they leave open becomes a candidate.
-func (w *World) Derive(r Record) Derived {
+func (w *World) Derive(r Record) Derived { return w.deriveBelieving(r, nil) }
+
+// deriveBelieving is Derive, with the disputes of a fact, which may be nil, settled in its favour.
+func (w *World) deriveBelieving(r Record, winner *Fact) Derived {
 	if own := r.Registered; own != nil && len(r.Facts) == 0 && !own.isSignal() && !own.isCopyWithHelper() {
 		return Derived{Row: own.Row, Group: own.Group, Stated: StatedIn(&own.Row)}
 	}
 	d := derivations.Get().(*derivation)
 	defer derivations.Put(d)
 	d.begin(w, r)
+	if winner != nil {
+		d.settle(winner)
+	}
 	d.settings()
 	d.earlierSettings()
 	holdsNewKey := false
