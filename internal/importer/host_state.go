@@ -47,7 +47,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	case last.IsZero() && s.stuck(im.Now) != "":
 		row.ifLate = "if its files were copied today it is stuck, so they are assumed to be older (use --observed)"
 	case s.mayBeSilentBy(last):
-		row.ifLate = "if it was copied late that day it is stuck, which is assumed not to be so (give --observed the hour)"
+		row.ifLate = "it is stuck if it was copied late that day, so it is assumed not to be (give --observed the hour)"
 	}
 	if s.failsForNoReason() {
 		*doubts = append(*doubts, "its probes have failed for longer than a TTL, although it trusts the signing key")

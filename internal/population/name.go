@@ -75,11 +75,11 @@ func hasDotOrColon(text string) bool {
 	return strings.Contains(text, ".") || strings.Contains(text, ":")
 }
 
-// scheme is that of a URL, or a protocol as tools print it before an address.
-const scheme = `([\w+-]+:/|(udp|tcp|tls|dns|ip)v?[46]?[:/= ])`
+// scheme matches that of a URL, a protocol as tools print it before an address, or nothing.
+const scheme = `(([\w+-]+:/|(udp|tcp|tls|dns|ip)v?[46]?[:/= ])\W*)?`
 
 var (
-	likeAddress = regexp.MustCompile(`(?i)^\W*(` + scheme + `\W*)?(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)
+	likeAddress = regexp.MustCompile(`(?i)^\W*` + scheme + `(\d+\.\d+\.\d+|[0-9a-f:]*::|[0-9a-f]{4}:[0-9a-f]{1,4}:)`)
 	dottedName  = regexp.MustCompile(`^[\pL\pM\w.-]+\.(\pL{2,})$`)
 )
 
