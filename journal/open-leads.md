@@ -34,7 +34,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **The gate**
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
-- A state that has missed one probe counts as seen when it was copied. So a BIND's file that was written a day before a saved lack can lift that lag.
+- A host whose `updates` is given in `--owners` counts as seen on its row's date, [however stale its state or fast its clock](bugs/copy-was-dated-too-late.md).
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.
 - The objections `Unassumed`, `PromisedInstalls` and `DroppedInDoubt` may be implied by "not routine". That is not proved, so they stay.
@@ -66,7 +66,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
-- After an upgrade from 2ef3e40e, [7 of 12,000 histories](checking-the-evidence.md#left) validate where neither release alone says so.
+- An undated update with a blank `software` makes a resolver needlessly `unknown` before the date of its registered row.
+- Two values of one date, before a later one, [can give `fails`](bugs/a-repeat-hid-a-disputed-change.md) where only one of them would. Disputes of several settings are not combined.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**

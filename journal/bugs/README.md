@@ -296,6 +296,7 @@ A newer row or look replaced what had been known, and the past was simulated fro
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |
 | [retracted-look-rewrote-candidates](retracted-look-rewrote-candidates.md) | A retracted look still rewrote a row's candidates |
 | [retraction-took-too-much-or-nothing](retraction-took-too-much-or-nothing.md) | A retraction took too much, or nothing |
+| [a-repeat-hid-a-disputed-change](a-repeat-hid-a-disputed-change.md) | Of two values with one date, only one had a past |
 | [rival-look-hid-a-stolen-key](rival-look-hid-a-stolen-key.md) | A look of the same day hid a stolen key |
 | [set-value-had-no-past](set-value-had-no-past.md) | A value from `--set` had no past |
 | [signals-lost-their-earlier-days](signals-lost-their-earlier-days.md) | `import signals` dropped the days on which a source lacked a key |

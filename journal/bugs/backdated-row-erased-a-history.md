@@ -28,3 +28,11 @@ Two of the three have a row that only repeated a setting. That is stored like a 
 **The cure.** The bytes cannot tell the two rows apart, so both count. The record without any such look is [a forecast](../forecasts-keep-their-veto.md), up to the next look that is sure. That takes away `validates`, leaves `fails`, and makes no row opaque. It goes by marks that the carry-over has always stored, so it also holds for records that an earlier release carried over. It costs an `unknown` where only a repeated look shows a resolver to be sound, until its next import.
 
 **Tests.** `TestABackdatedMergedUpdateLeavesBadNewsAndRivals`, `TestAMergedUpdateOfASettingShowsNoNewKeyAgain` and `TestAMergedUpdateWithoutKeysIsNoLook`.
+
+**The rest were traced.** Of 7 histories in 12,000 that validated only when carried over, six were right: the fresh record is needlessly `unknown` on its first day, for a blank `software` in an undated update. Without such cells, 60,000 histories gave two more.
+
+| What happened | Fix | Test |
+|---|---|---|
+| A backdated row of a setting dropped a good look and brought none. An undated lack then stood for the start, and not for a lost key. | Only a row with keys corrects a look. | `TestABackdatedMergedUpdateOfASettingCorrectsNoLook` |
+| A lack that was entered later lay between a look and its doubtful repeat, which then passed for sure. | A new key that is back counts as a repeat. | `TestALackThatIsEnteredLaterMakesNoMergedLookSure` |
+| A possible repeat disputed a change of program. | [A bug of its own](a-repeat-hid-a-disputed-change.md) | |

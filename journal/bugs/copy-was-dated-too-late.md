@@ -10,4 +10,13 @@
 
 **Test.** `TestAStateIsNoNewerThanItsCopyOrItsLastWrite` and `TestADateThatIsHoursTooEarlyHidesNoRepair`.
 
-**Cost.** An `--observed` that is over a day too early was silently corrected, and now gives a note and `unknown`. A fast clock can still carry a copy into the next day, if a key changed within that error.
+**Cost.** An `--observed` that is over a day too early was silently corrected, and now gives a note and `unknown`.
+
+**Two shapes were left.** A fast clock carried a copy into the next day if a key had changed within that error. And a state that had missed one probe, but not yet two, counted as seen when it was copied, so a BIND's file of 19 April lifted a lack of the 20th. Each has two readings, so each now gets the candidate with the earlier date (`earlierDate`). Both candidates follow RFC 5011, so a sound host validates. Its row says `opaque` until the next copy.
+
+| Rejected | Why |
+|---|---|
+| Dating the row itself at the last write | Its settings would count from then too, and clear up to two days. |
+| A doubt without candidates | A date in another time zone would make a sound host `unknown`. |
+
+The tests are `TestAFastClockCarriesNoCopyIntoTheNextDay` and `TestAStateThatHasMissedAProbeIsSeenAtItsLastWrite`. An `updates` in `--owners` overrules these candidates, like any others.

@@ -27,3 +27,12 @@ The tests are `TestAStateMadeAnewWithBothKeysClearsNoEarlierTime` and `TestANewS
 A host that was copied before its next probe, on a date without an hour, had that look in the second of its own, so it was dropped. It now comes a second sooner (`TestAStateThatIsCopiedOnTheDayOfItsMakingClearsNoEarlierTime`).
 
 **What no file shows.** Knot dates no trusted key, so a repaired state with both keys is that of a sound host. So is a signal.
+
+| Tried or weighed for Knot | Result |
+|---|---|
+| The look at a new state, for any undated one from after the switch | The test passes. But 24 of 24 sound Knots that were copied in the hold-down and after the switch became `unknown`, and the revocation needed a reason. Evidence that confirms a `go` would spoil it, and to send only a signal would improve the verdict. |
+| The file's own time | Knot 5.6 writes a new file after each probe, and renames it. |
+| The order of the keys | Knot appends a key that it learns, as an owner does. |
+| A timer | Knot clears it when a key becomes valid. |
+
+So `TestAKnotMadeAnewWithBothKeysClearsNoEarlierTime` is still expected to fail. Only that past outage is hidden: from the copy on, the verdict is right.

@@ -19,3 +19,5 @@ Found by: testers' cases on the real program (port-hides-signal, prefix-spelling
 **Tests.** `internal/population/name_test.go`, `internal/importer/ids_test.go` and the script `verdicts`. The test that a plain form is its own plain form found three faults in the new parser.
 
 **Cost.** Where resolvers share an address, only their files or a signal under the full id can show a new key. An update with signals lists every id once, even if it has no stranger. Ids such as `192.0.2.1-a` can no longer be registered, though a run that has one keeps it.
+
+**Later.** `udp://192.0.2.7` passed for a name, and `192.0.2.0/25` was a network in which no signal is looked up. Both are now refused where they enter, like any address behind a scheme and any network but a /24 or /64 (`TestAnIdThatNoSignalFindsIsRefused`). Letting a network of any size hear its addresses was not taken: one stranger's signal would give a /16 its key, and nested rows would refuse every import. Records of 42831560 and 2c2f673d with such ids and log sources took the new model, updates, retractions, logs and steps. Their rows get no signal, like any other name.

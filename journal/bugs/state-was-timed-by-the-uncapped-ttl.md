@@ -18,4 +18,14 @@
 
 That rule also caught the healthy twins of the cases `opnsense-python-module` and `policy-zone-hides-root-keys`. Their last probe is 24 hours before the day of the copy, and that of the tester's host 23.5 hours, so no limit on the silence parts them. What does is that the twins have just the root's keys, and the tester's host lacks one. So the worst moment now counts only for a resolver that lacks a key or keeps an old one. Any other has two intervals before the day. The twins' files are no real ones: a running Unbound writes its state at most 12 hours apart.
 
-**Still open.** An Unbound that lacks a key and stopped in the 12 hours before midnight has the very files of a sound one that is copied early. That case of `TestADateWithoutAnHourHidesNoSilence` is expected to fail. One that has the root's keys is believed for 24 hours before midnight, as the twins must be. Only an hour can tell them apart, or the next copy.
+**The evening before.** An Unbound that lacks a key and stopped in the 12 hours before midnight has the very files of a sound one that is copied early.
+
+| Tried or weighed | Result |
+|---|---|
+| It may be stuck | One of 271 cases failed. `later-copy-stops-the-probes` demands that 40 such Unbounds, last written at 18:00, validate. |
+| The files' own times | Not built. `tar` and `rsync -a` keep the host's, so the tool that copied would decide the verdict. |
+| Its `updates` is assumed | Taken, as for a state without any `--observed`. |
+
+So the row still validates, but the report says on what that rests, and an irreversible step needs a reason until the next copy. The guide now gives the hour. In 135 daily copies of 24 sound hosts, no row had the assumption with the hour, and 44 of 3,240 without. No verdict was `unknown` and no step needed a reason in either record. `TestADateWithoutAnHourHidesNoSilence` demanded `opaque` for this shape, and now demands the assumption.
+
+One that has the root's keys is believed for 24 hours before midnight, as the twins must be.
