@@ -24,7 +24,7 @@ var assumptions = []assumption{
 	{"users", facts.AssumedUsers, false,
 		"For %s no users were given, so they count as one user each. Give users to weigh them."},
 	{"updates", facts.AssumedUpdates, true,
-		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
+		"For %s no state was read, or none with its hour, and RFC 5011 is assumed to work there. Import the state."},
 	{"upstream", facts.AssumedUpstream, true,
 		"For %s no forwarder was identified, so a fault there may not show. Give upstream."},
 	// The gate asks no reason for these. The first is unknown once it needs a new key, and the second is usual.

@@ -176,7 +176,8 @@ func TestAnIdThatNoSignalFindsIsRefused(t *testing.T) {
 			for _, id := range []string{network.String(), network.Masked().String(), network.Masked().String() + "/bind"} {
 				_, err := combine("i.csv", "id\n"+id)
 				isRefused := bits != population.PrefixOf(address).Bits() && !strings.HasPrefix(id, address.String())
-				if same(t, []any{id, isRefused}, []any{id, err != nil}); err == nil {
+				same(t, []any{id, isRefused}, []any{id, err != nil})
+				if err == nil {
 					checkHeard(t, after(t, "id\n"+id+"|"+signalOf(address.String())), true, id)
 				}
 			}

@@ -19,12 +19,14 @@ func TestTwoValuesOfOneDateValidateOnlyIfEachDoes(t *testing.T) {
 		row := func(value, day int) string {
 			return fmt.Sprintf("id,%s,observed_at\na,%s,%dd", field, values[value%len(values)], day)
 		}
-		first, day, one := row(r.IntN(6), 2+r.IntN(20)), 25+r.IntN(50), r.IntN(6)
+		first := row(r.IntN(6), 2+r.IntN(20))
+		day, one := 25+r.IntN(50), r.IntN(6)
 		later := []string{row(r.IntN(6), 80+r.IntN(40))}[:r.IntN(2)]
 		with := func(rows ...string) []string {
 			return strings.Fields(verdicts(t, after(t, first, append(rows, later...)...)))
 		}
-		a, b, both := with(row(one, day)), with(row(one+1, day)), with(row(one, day), row(one+1, day))
+		a, b := with(row(one, day)), with(row(one+1, day))
+		both := with(row(one, day), row(one+1, day))
 		for phase := range both {
 			if a[phase] != b[phase] {
 				differing++
