@@ -52,6 +52,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - The lists of `resolver.World` still run to the plan's end, so [only tests](foresight.md) keep a phase from depending on more than its key. The bound on replays [did so at first](bugs/the-bound-on-replays-saw-the-future.md).
 - The work of the check of luck is estimated, and the drift of a fleet lies outside its bound. A large resolver that fails for long with an excepted wrong clock can still make it slow.
 - `owners` does not list a resolver that is only perhaps exposed.
+- A cache that does not validate adds no load where a dnsmasq passes its queries on. That was only read.
 - A checkpoint can turn `validates` into `unknown`. After an early end of the play, `trusts` once kept a key that the whole play drops.
 - A small `go` with many large caches has become dear: 60 caches with outages take 3.4 core-seconds, against 0.2 before their luck was checked.
 - If the only site is out for good and another replaces it, clients of plain caches can be `unknown` from the switch on.

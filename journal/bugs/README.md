@@ -110,6 +110,7 @@ A list said which cases need care, and whatever it forgot passed as harmless. Th
 | [other-programs-policy-zones-were-unread](other-programs-policy-zones-were-unread.md) | Only Unbound's policy zones were read |
 | [other-seed-hid-objections](other-seed-hid-objections.md) | Another seed's figures hid the gate's objections |
 | [output-went-into-a-workers-folder](output-went-into-a-workers-folder.md) | An output could be written into the folder of a worker or coordinator |
+| [plain-caches-loaded-no-site](plain-caches-loaded-no-site.md) | Caches that do not validate loaded no site |
 | [planner-changed-a-colleagues-run](planner-changed-a-colleagues-run.md) | A planner replaced a colleague's study, or resumed their cancelled run |
 | [planner-reached-other-runs](planner-reached-other-runs.md) | A planner reached other people's runs |
 | [policy-zone-hid-the-roots-keys](policy-zone-hid-the-roots-keys.md) | A policy zone hid the root's keys |

@@ -40,6 +40,21 @@ steps: [{id: review, at: 1h}]`, `
 	}
 }
 
+// Its clients ask for the key set as they start, and it has lost its copy.
+func TestACacheThatDoesNotValidateLoadsTheRoot(t *testing.T) {
+	for _, software := range []string{"unbound", "bind", "knot", "powerdns"} {
+		udp := lastLoad(t, usualZone+`
+end: 3h
+sites: [{name: a, udp_per_second: 20}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: cache, count: 100, validation: off, restarts: [{at: 2h}], software: `+software+`}
+  - {name: box, count: 300, upstream: cache, restarts: [{at: 2h}]}`, 1)[0].UDP
+		if udp.Needed < 100 || udp.Dropped == 0 {
+			t.Errorf("100 of %s need %d, and %d queries are dropped", software, udp.Needed, udp.Dropped)
+		}
+	}
+}
+
 // neededBehind returns the load of two sites, if 3,000 clients restart together and have some caches to choose from.
 func neededBehind(t *testing.T, cache, client string) []report.Site {
 	t.Helper()

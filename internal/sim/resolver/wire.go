@@ -25,8 +25,11 @@ func (r *Resolver) Validates() bool { return r.behaviour.Validation != populatio
 // echoes reports whether the lottery counts its queries already, as another candidate's.
 func (r *Resolver) echoes() bool { return r.echo.Contains(r.World.Lasts.From) && r.Shares.Lottery.Most }
 
-// counts reports whether its queries do at present.
-func (r *Resolver) counts() bool { return r.Validates() && !r.echoes() }
+// counts reports whether its queries do at present. One that does not validate may ask the root for a client's sake.
+func (r *Resolver) counts() bool {
+	asksRoot := len(r.Upstreams) == 0 || r.behaviour.ForwardFirst
+	return (r.Validates() || asksRoot && r.storesUnchecked()) && !r.echoes()
+}
 
 // InDoubt reports whether the lottery with the most load counts more for it at present.
 func (r *Resolver) InDoubt() bool { return r.inDoubt() }
