@@ -72,7 +72,7 @@ func (rp *replayer) harmBelow(ctx context.Context, t retry) ([]judge.Tally, erro
 			own, err = was.fortune()
 			mu.Lock()
 			for phase := range harm {
-				worse.addBeyond(own, &harm[phase], j.frames[phase], was.drawn.Users)
+				worse.beyond(own).add(&harm[phase], j.frames[phase], was.drawn.Users)
 			}
 			mu.Unlock()
 		}

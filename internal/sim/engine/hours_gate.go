@@ -24,8 +24,8 @@ type Wager struct {
 	Spare map[int]int64
 }
 
-// LostWager returns the largest whose other hours break its margin more than once in a hundred, and a phase in which
-// they do, or nil. One stands for all of its kind, and a kind beyond the bound on work counts as lost.
+// LostWager returns the largest whose other hours break its margin, and a phase in which they do, or nil.
+// One stands for all of its kind, and a kind beyond the bound on work counts as lost.
 func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_ *Wager, phase int, _ error) {
 	const mostKinds = 256
 	task := j.provisionalTask(shares, load.Lottery{})
@@ -56,13 +56,13 @@ func (j *Job) LostWager(ctx context.Context, shares []Shares, wagers []Wager) (_
 	broken, setting := make([][]score, len(kinds)), j.settingOf(task)
 	err = parallel.Each(ctx, len(kinds), func(k int) (err error) {
 		w := tried[k]
-		one := replayer{job: j, scene: scene, setting: setting, drawn: kinds[k], replays: allHours}
+		one := replayer{job: j, scene: scene, setting: setting, drawn: kinds[k], replays: otherHours}
 		one.stake = stake{Index: w.Index, Users: w.Users, Shared: w.Shared}
 		one.above, one.drawn.Users = j.cachesAbove(&one.drawn), w.Users
 		if w.Shared { // It then stands in for its clients, and without an inquiry they all share its fate.
 			one.Users++
 		}
-		broken[k], err = one.brokenTooOften(ctx, j.scoresWithin(w.Spare))
+		broken[k], err = one.brokenByReplays(ctx, j.scoresWithin(w.Spare))
 		return err
 	})
 	if k := slices.IndexFunc(broken, func(s []score) bool { return len(s) > 0 }); k >= 0 && err == nil {
@@ -76,7 +76,7 @@ func (j *Job) scoresWithin(spare map[int]int64) (scores []score) {
 	for phase, frame := range j.frames {
 		if users, asked := spare[phase]; asked {
 			calm := &judge.Tally{Users: draw.MulDiv(users, input.Whole, max(j.plan.Limits.UsersFailingPPB, 1)) + 1}
-			scores = append(scores, score{Phase: phase, headroom: frame.Headroom(calm), allowed: allHours / 100})
+			scores = append(scores, score{Phase: phase, headroom: frame.Headroom(calm)})
 		}
 	}
 	return scores

@@ -12,7 +12,7 @@ import (
 )
 
 // The seeds of a run, its amendments and the trials of a search mostly replay the same large resolvers against the same
-// root. So a process remembers how their first replays went. That changes no result.
+// root. So a process remembers how their replays went. That changes no result.
 
 // known is how those of one retiming went, for a resolver and the caches above it.
 type known struct {
@@ -29,12 +29,12 @@ var knownReplays = memo.NewShared[xxh3.Uint128](4096, func(k known) int {
 	return bytes
 })
 
-// firstFortunes returns those of a resolver in the first replays of a retiming, or none. play gives one. It may go by
+// knownFortunes returns those of a resolver in the replays of a retiming, or none. play gives one. It may go by
 // the resolver and the caches above it, the scene, and whatever else is named.
-func (rp *replayer) firstFortunes(
+func (rp *replayer) knownFortunes(
 	r population.Resolver, play func(n int64) (fortune, error), named ...any,
 ) ([]fortune, error) {
-	if rp.replays < firstHours {
+	if rp.replays < otherHours {
 		return nil, nil
 	}
 	j, hash := rp.job, xxh3.New()
@@ -55,8 +55,8 @@ func (rp *replayer) firstFortunes(
 		fmt.Fprint(hash, unpoint.of(r))
 	}
 	k, err := knownReplays.Get(hash.Sum128(), func() (_ known, err error) {
-		k := known{of, make([]fortune, firstHours)}
-		for n := 0; n < firstHours && err == nil; n++ {
+		k := known{of, make([]fortune, otherHours)}
+		for n := 0; n < otherHours && err == nil; n++ {
 			k.fortunes[n], err = play(int64(n) + 1)
 		}
 		return k, err

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -172,16 +170,45 @@ func TestTheDrawsOfAFleetDecideNoPhaseNearALimit(t *testing.T) {
 	}
 }
 
-// The limit allows three. On some seeds only one fails by its lost packets, and that implies no spread.
+// All lose 30% of their packets. In the first the limit allows three of 300, and on some seeds only one fails at a time.
+// In the others one large resolver fails on a few seeds in a thousand.
 func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
 	testsize.Long(t)
-	p, pop := closeCall(924814).Load(t)
-	var wrong error
-	expected := errors.New("the seed decides")
-	if found, _ := goesBesideNoGoes(t, p, pop); len(found) > 0 {
-		wrong = fmt.Errorf("%w: %v", expected, found)
+	for _, number := range []uint64{924814, 1030094, 1030946, 1033454} {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			p, pop := closeCall(number).Load(t)
+			if found, differ := goesBesideNoGoes(t, p, pop); len(found) > 0 || !differ {
+				t.Errorf("the seeds differ: %t. %v", differ, found)
+			}
+		})
 	}
-	known.Issue(t, wrong, expected)
+}
+
+// The caches are sound. Their clients lack the new key, and fail for four hours from when their cache fetches it.
+func TestTheHoursOfSoundCachesDecideNoPhase(t *testing.T) {
+	testsize.Long(t)
+	for name, caches := range map[string]string{
+		"alone": "- {name: c, count: 12, users: 0, software: unbound}\n",
+		"plain": "- {name: c, count: 12, users: 0, software: unbound, validation: 'off'}\n",
+		"in tiers": "- {name: top, count: 12, users: 0, software: unbound}\n" +
+			"- {name: c, count: 120, users: 0, software: unbound, validation: 'off', upstream: top}\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, pop := populationtest.Case{Plan: `start: 2021-01-01
+end: 70d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 5d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]
+limits: {users_failing: 2.5%, peak: 37%}
+`, Groups: "groups:\n" + caches + "- {name: h, count: 1000, users: 10, software: dnsmasq, repair_after: 4h, upstream: c}"}.Load(t)
+			if found, differ := goesBesideNoGoes(t, p, pop); len(found) > 0 || !differ {
+				t.Errorf("the seeds differ: %t. %v", differ, found)
+			}
+		})
+	}
 }
 
 // Each cache has more users than users_failing allows, and the peak allows 17 caches.

@@ -8,8 +8,8 @@ func TestHealthyUsersDoNotNarrowTheSpread(t *testing.T) {
 		for _, each := range []int64{1, 3, 24, 25, 1000} {
 			for _, failing := range []int64{1, 2, 30, 4000} {
 				users := failing * each
-				exact := spread(users, failing*Square(each, each, 1), 1)
-				got := spread(users, failing*Square(each, each, total), total)
+				exact := spread(users, failing*Square(each, each, 1), 1, 1)
+				got := spread(users, failing*Square(each, each, total), 1, total)
 				if got < exact || failing == 1 && got > total>>20 {
 					t.Errorf("%d resolvers with %d of %d users each: a spread of %d, not %d", failing, each, total, got, exact)
 				}

@@ -47,7 +47,7 @@ func TestHeadroomFindsEveryBreak(t *testing.T) {
 	}
 }
 
-// Of 1,000 users 100 may fail. 25 do so by chance, which has a spread of 24.
+// Of 1,000 users 100 may fail. 25 do, and four other draws move 140, which is a spread of 24.
 func TestDriftAndChanceAddUp(t *testing.T) {
 	w := newWorld("2030-01-01", "1h", "3h", "4h", "{users_failing: 10%, peak: 10%}")
 	frame, span := w.frames[1], keyset.Span{From: 4000, To: 5000}
@@ -58,8 +58,10 @@ func TestDriftAndChanceAddUp(t *testing.T) {
 	}
 	tally := w.tally(1, []member{failing(975), failing(25, failure(span.From, span.To, verdict.StaleAnchor))})
 	frame.Complete(tally, []string{"all"})
+	chance := judge.NewChance()
+	chance.Alone[0] = judge.Moved{Users: of(140), Squares: of(140)}
 	for drift, margin := range map[int64]int64{0: 51, -20: 51, 51: 0, 60: -9} {
-		if l := frame.WithChance(tally, of(drift), judge.Chance{Users: of(25), Squares: of(25)}); l.Margin != margin {
+		if l := frame.WithChance(tally, of(drift), chance); l.Margin != margin {
 			t.Errorf("with a drift of %d the margin is %d, want %d", drift, l.Margin, margin)
 		}
 	}
