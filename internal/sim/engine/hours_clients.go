@@ -32,6 +32,11 @@ func (j *Job) sceneWith(
 	return &fastforward.Scene{Root: j.root, Shares: like.Shares, Until: like.Until, Cache: cache}
 }
 
+// sceneIn returns one like another, with every cache as it is in a replay.
+func (j *Job) sceneIn(t retry, like *fastforward.Scene) *fastforward.Scene {
+	return j.sceneWith(like, func(_ int, r *population.Resolver) *population.Resolver { return new(t.of(*r)) })
+}
+
 // retimed returns the scene of a replay. The hours of the caches above the resolver are part of its luck.
 func (rp *replayer) retimed(t retry, self population.Resolver) *fastforward.Scene {
 	return rp.job.sceneWith(rp.scene, func(index int, r *population.Resolver) *population.Resolver {

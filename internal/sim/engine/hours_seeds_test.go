@@ -185,14 +185,21 @@ func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
 	}
 }
 
-// The caches are sound. Their clients lack the new key, and fail for four hours from when their cache fetches it.
-func TestTheHoursOfSoundCachesDecideNoPhase(t *testing.T) {
+// In each, nobody's hours can break a limit alone.
+func TestTheHoursOfSeveralTogetherDecideNoPhase(t *testing.T) {
 	testsize.Long(t)
-	for name, caches := range map[string]string{
-		"alone": "- {name: c, count: 12, users: 0, software: unbound}\n",
-		"plain": "- {name: c, count: 12, users: 0, software: unbound, validation: 'off'}\n",
-		"in tiers": "- {name: top, count: 12, users: 0, software: unbound}\n" +
-			"- {name: c, count: 120, users: 0, software: unbound, validation: 'off', upstream: top}\n",
+	const (
+		// They lack the new key, and fail for four hours from when their cache fetches it.
+		stale = "- {name: h, count: 200, software: dnsmasq, repair_after: 4h, upstream: c}\n"
+		// It fails if its copy ends in the ten hours before it gets that key.
+		late = "software: powerdns, forwarding: strict, installs: [{at: 60d10h, anchors: [A, B]}]}\n"
+	)
+	for name, c := range map[string]struct{ limits, groups string }{
+		"sound caches": {"2.5%, peak: 37%", "- {name: c, count: 12, users: 0, software: unbound}\n" + stale},
+		"plain caches": {"2.5%, peak: 37%", "- {name: c, count: 12, users: 0, validation: 'off'}\n" + stale},
+		"a pair of caches": {"0.5%", "- {name: c1, count: 1, users: 0, " + late + "- {name: c2, count: 1, users: 0, " + late +
+			"- {name: h, count: 20, software: unbound, upstream: [c1, c2]}\n"},
+		"two of four": {"10%", "- {name: isp, count: 4, users: 6, " + late + "- {name: h, count: 76, software: unbound}\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -202,8 +209,7 @@ zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
 steps: [{id: publish, at: 5d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]
-limits: {users_failing: 2.5%, peak: 37%}
-`, Groups: "groups:\n" + caches + "- {name: h, count: 1000, users: 10, software: dnsmasq, repair_after: 4h, upstream: c}"}.Load(t)
+limits: {users_failing: ` + c.limits + "}\n", Groups: "groups:\n" + c.groups}.Load(t)
 			if found, differ := goesBesideNoGoes(t, p, pop); len(found) > 0 || !differ {
 				t.Errorf("the seeds differ: %t. %v", differ, found)
 			}
