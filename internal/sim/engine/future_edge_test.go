@@ -154,3 +154,39 @@ func TestClocksNearTheMarginsAndUnwisePlansAreAsInThePlainScheduler(t *testing.T
 		run(t, job)
 	})
 }
+
+// Each plan has a blank, which one text or another fills. They differ only after the step "look".
+func TestNoListOfTheWorldIsReadBeyondAPhase(t *testing.T) {
+	t.Parallel()
+	const head = `start: 2027-01-01
+end: 60d
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}, C: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+zone: {dnskey_ttl: 48h, resign_every: 10d, signature_validity: 21d, zsk: {algorithm: RSASHA256}}
+`
+	for name, c := range map[string]struct{ plan, one, other, groups string }{
+		"an outage lasts until a helper may restart it": {
+			"steps: [{id: publish, at: 9d, publish: [B]}, {id: look, at: 38d2h}]\n" +
+				"sites: [{name: a, outages: [{from: 38d, for: %s}]}]", "3h", "3d",
+			"{name: g, count: 20, software: knot, updates: manual, anchor_refresh: {every: 1d}, anchors: [A], observed_at: 20d}",
+		},
+		"a step comes before its clock is set": {
+			"steps: [{id: publish, at: 14d, publish: [B]}, {id: look, at: 44d12h30m%s}, {id: switch, at: 55d, sign: [B]}]",
+			"", ", publish: [C]",
+			"{name: g, count: 20, software: bind, clock_offset: -3d, clock_set_after: 1h, restarts: [{at: 44d12h}]}",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			under := func(blank string) populationtest.Case {
+				return populationtest.Case{Plan: head + fmt.Sprintf(c.plan, blank), Groups: "groups: [" + c.groups + "]"}
+			}
+			p, pop := under(c.one).Load(t)
+			amended, _ := under(c.other).Load(t)
+			was := outcomeOf(t, p, pop, 1)
+			if is := was.compareWith(t, amended, "it has "+c.other); is.job.PhaseKey(1) != was.job.PhaseKey(1) {
+				t.Error("the keys differ")
+			}
+		})
+	}
+}

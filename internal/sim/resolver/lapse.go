@@ -260,13 +260,16 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		delay = w.Soonest(r.behaviour)
 	}
 	if r.life.clockSetAt != keyset.Never {
-		next := w.SetAt(now-delay) + 1
-		if next == len(w.Sets) || r.profile.WaitsForClock {
+		end := w.Phases[w.PhaseAt(now)].To
+		if now >= end || r.profile.WaitsForClock {
 			return false
 		}
-		arrives := w.Sets[next].From + delay
-		r.changesAt(arrives)
-		return arrives < min(r.life.clockSetAt, c.accepts(&w.Sets[next]).From)
+		next := &keyset.KeySet{From: end, Inception: end + w.Sets[0].Inception - w.Sets[0].From} // Any step may bring one.
+		if i := w.SetAt(now-delay) + 1; i < len(w.Sets) && w.Sets[i].From < end {
+			next = &w.Sets[i]
+		}
+		r.changesAt(min(next.From+delay, end))
+		return next.From+delay < min(r.life.clockSetAt, c.accepts(next).From)
 	}
 	return !r.isAheadBy(c.slowestSafe(w, delay), now)
 }

@@ -168,7 +168,11 @@ func (c *Account) addHazards(
 		if h.Stale {
 			met.From = max(met.From, h.StaleFrom)
 		}
-		bogus, others := threats(h, from[0], plain, way)
+		bogus, others, onceRetimed := threats(h, from[0], plain, way)
+		if at := from[0].retimedFrom; h.SetsBack == 0 && onceRetimed != 0 && at < h.To {
+			rest := keyset.Span{From: max(met.From, at), To: met.To}
+			c.untimed = append(c.untimed, untimedDoubt{Span: rest, causes: onceRetimed})
+		}
 		switch {
 		case h.SetsBack == 0 && bogus|others != 0:
 			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})

@@ -185,8 +185,8 @@ func bearsOn(h *root.Hazard, f fetcher) bool {
 
 // threats returns the causes of which a fetch in the hazard may fail those below a fetcher, apart from their anchors.
 // A further probe that gets no reply does no harm, but a plain cache has no other way to renew its copy,
-// and one that is retimed may lose its own just then.
-func threats(h *root.Hazard, f fetcher, plain bool, way way) (bogus, others verdict.CauseSet) {
+// and one that has been retimed may lose its own just then.
+func threats(h *root.Hazard, f fetcher, plain bool, way way) (bogus, others, onceRetimed verdict.CauseSet) {
 	up := h.Sites.Up & f.sites
 	if bad := (h.Sites.Unsound | h.Sites.Expired) & up; plain && bad != 0 || mayEndUpAt(f.Behaviour, bad, up) {
 		bogus = h.Sites.CausesAt(up)
@@ -199,15 +199,19 @@ func threats(h *root.Hazard, f fetcher, plain bool, way way) (bogus, others verd
 	}
 	large := h.Bytes > way.narrowest
 	cutOff := h.Sites.Asked && (up == 0 || large && up&h.Sites.TCP == 0)
-	retimed := f.retimedFrom < h.To
 	switch {
-	case cutOff && f.cache && (plain || retimed):
+	case cutOff && f.cache && plain:
 		others |= cacheFaults
-	case cutOff && retimed:
-		others |= cacheFaults | verdict.SetOf(verdict.RootOutage)
+	case cutOff && f.cache:
+		onceRetimed = cacheFaults
+	case cutOff:
+		onceRetimed = cacheFaults | verdict.SetOf(verdict.RootOutage)
 	}
-	if (f.cache || retimed) && h.Grown && large && way.fragile {
+	switch tooLarge := h.Grown && large && way.fragile; {
+	case tooLarge && f.cache:
 		others |= tooLargeFor | cacheFaults
+	case tooLarge:
+		onceRetimed |= tooLargeFor | cacheFaults
 	}
-	return bogus, others
+	return bogus, others, onceRetimed
 }

@@ -22,7 +22,8 @@ func appendBreaks(
 	}
 	for i := range w.Hazards {
 		if fault := &w.Hazards[i]; fault.SetsBack == 0 && fault.Sites != (root.SiteState{}) {
-			if bogus, others := threats(fault, untimed, plain, way); bogus|others != 0 {
+			bogus, others, onceRetimed := threats(fault, untimed, plain, way)
+			if bogus|others != 0 || onceRetimed != 0 && untimed.retimedFrom < min(fault.To, h.To) {
 				add(fault.Span)
 			}
 		}
