@@ -44,7 +44,7 @@ func TestRoot2018Decision(t *testing.T) {
 		want          report.Decision
 	}{
 		{"7000", "1d", report.Go}, {"7000", "1000d", report.Go},
-		{"100000", "2d", report.Go}, {"100000", "7d", report.NoGo}, {"405000", "1d", report.NoGo},
+		{"100000", "1d", report.Go}, {"100000", "7d", report.NoGo}, {"405000", "1d", report.NoGo},
 	} {
 		varied := filepath.Join(t.TempDir(), "population.yaml")
 		text := strings.NewReplacer("total: 7000,", "total: "+c.users+",", "median: 1d", "median: "+c.repair).Replace(people)

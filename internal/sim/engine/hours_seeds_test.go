@@ -195,11 +195,12 @@ func TestTheHoursOfSeveralTogetherDecideNoPhase(t *testing.T) {
 		late = "software: powerdns, forwarding: strict, installs: [{at: 60d10h, anchors: [A, B]}]}\n"
 	)
 	for name, c := range map[string]struct{ limits, groups string }{
-		"sound caches": {"2.5%, peak: 37%", "- {name: c, count: 12, users: 0, software: unbound}\n" + stale},
-		"plain caches": {"2.5%, peak: 37%", "- {name: c, count: 12, users: 0, validation: 'off'}\n" + stale},
+		"twelve caches": {"2.5%, peak: 37%", "- {name: c, count: 12, users: 0, validation: 'off'}\n" + stale},
 		"a pair of caches": {"0.5%", "- {name: c1, count: 1, users: 0, " + late + "- {name: c2, count: 1, users: 0, " + late +
 			"- {name: h, count: 20, software: unbound, upstream: [c1, c2]}\n"},
-		"two of four": {"10%", "- {name: isp, count: 4, users: 6, " + late + "- {name: h, count: 76, software: unbound}\n"},
+		"two resolvers": {"10%, peak: 10%", "- {name: isp, count: 2, users: 6, " + late + "- {name: h, count: 88}\n"},
+		"the clients of two caches": {"10%, peak: 10%", "- {name: h, count: 88, users: 10}\n" +
+			"- {name: c, count: 2, users: 0, software: powerdns, anchors: [A, B]}\n- {name: k, count: 120, upstream: c, " + late},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -13,25 +13,25 @@ import (
 type Chance struct {
 	// Alone is what their own draws decide: with their timers as in the records, and as they drift.
 	Alone [2]Moved
-	// Together is what the draws of their caches decide, for the clients of each cache: by the nearest, and by the
-	// farthest. Each is held against one other draw.
-	Together [2]map[int]*Tally
-	// Spared tallies, for each resolver whose draws matter at all, the times in which it does not fail. Nobody else
-	// could join in. It is nil if that is not known.
+	// Together is what the draws of their caches decide, for the clients of each cache. One other draw is tallied by the
+	// nearest cache and by the farthest. The last has ManyDraws of a few large caches.
+	Together [3]map[int]*Tally
+	// Spared tallies the times in which resolvers fail with any of those draws, but not in the records. The spread is
+	// at most so many. It is nil unless everybody had several.
 	Spared *Tally
 }
 
 // Moved tallies those whose failures any of OtherDraws changes. The squares of their users estimate the variance.
 type Moved struct{ Users, Squares *Tally }
 
-// OtherDraws is how many those are.
-const OtherDraws = 4
+// OtherDraws is how many those are. A few who may all be lucky in so many get ManyDraws.
+const OtherDraws, ManyDraws = 4, 16
 
 func newMoved() Moved { return Moved{new(Tally), new(Tally)} }
 
 // NewChance returns an empty one, without Spared.
 func NewChance() Chance {
-	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [2]map[int]*Tally{{}, {}}}
+	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [3]map[int]*Tally{{}, {}, {}}}
 }
 
 // Square returns what a resolver adds to Squares if it stands for so many users, of a total. It is rounded down.
@@ -56,7 +56,9 @@ func (c Chance) Merge(other Chance) {
 	for way, own := range c.Alone {
 		own.Users.Merge(other.Alone[way].Users)
 		own.Squares.Merge(other.Alone[way].Squares)
-		for cache, clients := range other.Together[way] {
+	}
+	for way, below := range other.Together {
+		for cache, clients := range below {
 			c.Below(way, cache).Merge(clients)
 		}
 	}
@@ -69,9 +71,11 @@ func (c Chance) Merge(other Chance) {
 // drift of timers adds to it. It is nil if there is neither.
 func (f *Frame) WithChance(t, drift *Tally, c Chance) *report.Limit {
 	widest := f.amountOf(new(Tally))
-	for way, alone := range c.Alone {
+	for _, alone := range c.Alone {
 		widest = widest.with(f.spreadOf(alone, OtherDraws, t.Users), greater)
-		widest = widest.with(f.spreadOf(f.joined(c.Together[way], t.Users), 2, t.Users), greater)
+	}
+	for way, times := range []int64{2, 2, ManyDraws / 2} {
+		widest = widest.with(f.spreadOf(f.joined(c.Together[way], t.Users), times, t.Users), greater)
 	}
 	drifted := f.amountOf(drift)
 	sum := widest.with(drifted, func(spread, drifted int64) int64 { return spread + max(drifted, 0) })
