@@ -19,3 +19,16 @@
 **What this does not give.** The lists, such as the sets and the hazards, still run to the plan's end, and a rule can index past its second. That is guarded only by tests. `TestAPhaseIsTheSameWithoutAFutureAndWithAny` strips all of a plan's future, and compares that with a future in which half of all that can happen does. Its inputs have clocks near the signatures' margins and sites that are close together, which the older generators seldom drew together. Before the change, 6 of 250 such inputs had two results under one key. After it, none of 500 had.
 
 Nor does it reach the engine. Within the hour, the new bound on the work of replays had read the future in three ways, and one made an early seal differ from a late one. A tester found them. The random inputs here seldom have a margin so thin that the bound matters.
+
+## The readers of the lists
+
+I read each use of the World's lists in `root` and `resolver`, and those of the engine's twin, denials and check of luck. The shortcuts and `fastforward` were only skimmed, since the plain scheduler checks them. Most readers take the element of a second, or ask only whether a span has ended. These look further:
+
+| Reader | Result |
+|---|---|
+| `threats`, for a retimed fetcher, and `mayRestartHoldDowns` | [Two results under one key](bugs/a-hazard-was-read-to-its-end.md). Fixed. |
+| `unplayed.follow` takes the sites of every layout | A plan cannot give a share to a site that was in service without one, so no input shows it. |
+| Races, leeways, setbacks, rifts, relics and expiries | They are worked out early, but each doubt begins no sooner than its cause. |
+| `Quarrels`, `meetsTCPGap`, `Cosigning` and the least `max_reply` of all layouts | They only spare work. |
+| `FirstKeyChange`, `heldSince` and `thawed` | Any later value gives the same. |
+| The twin drops an outage that covers a later phase | It then differs only while the resolver is offline, and has no failure to explain. |

@@ -46,6 +46,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **Verdicts**
 
+- The luck of a few together is [sampled](bugs/a-few-were-lucky-together.md), so a seed may miss it. Alike resolvers that are each over the margin are replayed as one, so their rare failures do not add up. The spreads of own draws and of caches' hours are not added either.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
@@ -98,15 +99,15 @@ It has about 184,000 lines, and should have under 175,000. A search for unreacha
 - `TestSkippingChangesNothingInLongOverload` finds too few failures from case 77000000 with 6,000 cases. No record differed.
 - On a crowded machine a worker [grows while its guard collects](flakes-on-a-crowded-machine.md), so `TestFreezesKeepToTheBudget` comes near its limit.
 - `TestApprovals` once had four undue refusals at a load of 180, and its record was lost. [Its opening had probably run out of time](trying-gate.md).
-- `TestWithholdingAnyLifeGivesNoBetterVerdict` complains of about one case in 200. All that were traced are [the generator's](withheld-lives.md). 7100190 and 7100736 were not.
+- `TestWithholdingAnyLifeGivesNoBetterVerdict` complains of about one case in 200. All that were traced are [the generator's](withheld-lives.md).
 - `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. That was not tried again after [links had become cheaper](a-crowd-costs-the-journal-little.md).
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
 - Nobody else has tried the fixes for [two spellings in a record](bugs/two-spellings-stranded-a-record.md) and [the walk through the caches](bugs/luck-walked-every-path.md), nor in effect [the luck of a repair before the start](trying-the-very-last-fixes.md). No test fails without the check of sizes in `findQuarrels`. A cache's witnesses lie in any shard, so their worker may fetch a whole inventory.
-- `TestDistantReplicas` once had no step at 600 ms, at a load of 150. Case 741000269 of `TestWithholdingAnyLifeGivesNoBetterVerdict` was not traced.
+- `TestDistantReplicas` once had no step at 600 ms, at a load of 150.
 - On a starved machine `TestSchedules` has no step even between near replicas, and an audit that runs out of time has the checker report unread runs as lost.
 - The simulation has no clock that stands still, and brings old voters back only all together.
 - Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
-- Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers`, with 942 resolvers and 8 hours, replays its caches' witnesses for minutes.
+- Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers` is `undecided` by the bound on replays, which that test does not expect. It takes 40 processor seconds.
 - The start-up rule's model has been searched to its end only for three replicas.
 - A client's story does not say that its cache's signals lacked a key.

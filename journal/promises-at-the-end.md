@@ -74,4 +74,4 @@ They ran at 7179900c and 5974cd07. Their histories showed no lost write and no w
 
 ## Properties of the verdicts
 
-The manual's figures for these were of earlier releases, so they were run again, at 9cf6fed8 and on far fewer cases. [Those of model 5](runs-of-model-5.md#checks) and [of model 6](checks-of-model-6.md) remain the larger ones. Two of 300 cases of less evidence complained. 741000134 was [a false `validates`](bugs/later-look-hid-a-helpers-restart-of-a-hold-down.md), and 741000269, whose whole life is `unknown`, was not traced. So such complaints are not all the generator's.
+The manual's figures for these were of earlier releases, so they were run again, at 9cf6fed8 and on far fewer cases. [Those of model 5](runs-of-model-5.md#checks) and [of model 6](checks-of-model-6.md) remain the larger ones. Two of 300 cases of less evidence complained. 741000134 was [a false `validates`](bugs/later-look-hid-a-helpers-restart-of-a-hold-down.md), and the whole life of 741000269 is [needlessly `unknown`](withheld-lives.md). So such complaints are not all the generator's.

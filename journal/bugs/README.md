@@ -328,6 +328,7 @@ A phase depended on its future, or forgot what came before a step or the plan's 
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
 | [later-fragments-doubled-earlier-load](later-fragments-doubled-earlier-load.md) | Larger replies later on doubled the load of earlier phases |
 | [later-freeze-changed-earlier-phases](later-freeze-changed-earlier-phases.md) | A later freeze changed earlier phases under the same key |
+| [a-hazard-was-read-to-its-end](a-hazard-was-read-to-its-end.md) | Two doubts read the root beyond their phase |
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
 | [later-start-hid-overload](later-start-hid-overload.md) | A later start hid overload |
@@ -359,6 +360,7 @@ The model draws one hour, home or lottery, and another would have failed. Now [a
 |---|---|
 | [a-few-of-a-caches-clients-were-not-sampled](a-few-of-a-caches-clients-were-not-sampled.md) | A `go` rested on a cache's hour, where only a few of its clients share a date |
 | [a-fleets-draws-decided-near-a-limit](a-fleets-draws-decided-near-a-limit.md) | A `go` near a limit rested on the draws of many small resolvers |
+| [a-few-were-lucky-together](a-few-were-lucky-together.md) | A `go` rested on the luck of a few resolvers or caches together |
 | [a-thin-margin-outran-the-search-for-luck](a-thin-margin-outran-the-search-for-luck.md) | A `go` rested on luck, under a margin that was thinner than the search |
 | [caches-jitter-saved-a-late-hold-down](caches-jitter-saved-a-late-hold-down.md) | A cache's hour saved a client whose hold-down ended after the switch |
 | [clock-wrong-for-part-of-a-cycle](clock-wrong-for-part-of-a-cycle.md) | A clock that is wrong for part of each signing cycle seemed to defeat the model |

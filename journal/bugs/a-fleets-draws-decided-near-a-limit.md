@@ -21,6 +21,6 @@ Two caps keep small counts from needless doubt. The spread is at most twice the 
 
 **Cost.** `halvard` at 2% stays a `go`, in 141 and 144 processor seconds before and 147 after, on a busy machine. An earlier form of the rule took 143 and 154.
 
-**Still open.** A seed on which none or one fails implies no spread. So a limit that allows three resolvers can be a `go` on that seed, and a `no-go` on one in eight. Only heavy loss has shown this, and `TestTheDrawsOfAHandfulDecideNoPhase` is expected to fail. The cure would be to replay whole small populations hundreds of times, which is seconds for each `go` in which anybody loses packets. The hours of small caches that do not validate are not in the spread either, since such a cache has no failure of its own. No input has shown that.
+**What this left.** A seed on which none or one failed implied no spread, and sound caches had no part in it. [A later fix](a-few-were-lucky-together.md) changed the draws and the second cap.
 
 **Large caches,** which a tester of this fix found. A cache over `users_failing` did not count with its clients, and its replays move it alone. But the peak may have room for several such caches. With 100 that each have 1% of the users and fail for four hours, under a peak of 17%, 2 of 16 seeds were a `go` and 4 a `no-go`. Now every cache within the peak counts, and none of those seeds is a `go`. `TestTheDrawsOfLargeCachesDecideNoPhase` failed before. It also counts a cache whose clients have others and never notice its failures, which can cost a needless `undecided`.

@@ -13,8 +13,8 @@ import (
 type Chance struct {
 	// Alone is what their own draws decide: with their timers as in the records, and as they drift.
 	Alone [2]Moved
-	// Together is what the draws of their caches decide, for the clients of each cache. One other draw is tallied by the
-	// nearest cache and by the farthest. The last has ManyDraws of a few large caches.
+	// Together is what the draws of their caches decide, for the clients of each cache. One other draw is tallied by
+	// the nearest cache and by the farthest. The last has ManyDraws of a few large caches.
 	Together [3]map[int]*Tally
 	// Spared tallies the times in which resolvers fail with any of those draws, but not in the records. The spread is
 	// at most so many. It is nil unless everybody had several.
@@ -24,8 +24,12 @@ type Chance struct {
 // Moved tallies those whose failures any of OtherDraws changes. The squares of their users estimate the variance.
 type Moved struct{ Users, Squares *Tally }
 
-// OtherDraws is how many those are. A few who may all be lucky in so many get ManyDraws.
-const OtherDraws, ManyDraws = 4, 16
+const (
+	// OtherDraws is how many those are.
+	OtherDraws = 4
+	// ManyDraws is for a few who may all be lucky in so many.
+	ManyDraws = 16
+)
 
 func newMoved() Moved { return Moved{new(Tally), new(Tally)} }
 

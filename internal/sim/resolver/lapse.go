@@ -264,7 +264,8 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		if now >= end || r.profile.WaitsForClock {
 			return false
 		}
-		next := &keyset.KeySet{From: end, Inception: end + w.Sets[0].Inception - w.Sets[0].From} // Any step may bring one.
+		// Whether the next step brings a set is not for this phase to know, so it is taken to.
+		next := &keyset.KeySet{From: end, Inception: end + w.Sets[0].Inception - w.Sets[0].From}
 		if i := w.SetAt(now-delay) + 1; i < len(w.Sets) && w.Sets[i].From < end {
 			next = &w.Sets[i]
 		}

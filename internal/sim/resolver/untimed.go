@@ -169,10 +169,7 @@ func (c *Account) addHazards(
 			met.From = max(met.From, h.StaleFrom)
 		}
 		bogus, others, onceRetimed := threats(h, from[0], plain, way)
-		if at := from[0].retimedFrom; h.SetsBack == 0 && onceRetimed != 0 && at < h.To {
-			rest := keyset.Span{From: max(met.From, at), To: met.To}
-			c.untimed = append(c.untimed, untimedDoubt{Span: rest, causes: onceRetimed})
-		}
+		c.addOnceRetimed(h, met, from[0].retimedFrom, onceRetimed)
 		switch {
 		case h.SetsBack == 0 && bogus|others != 0:
 			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})
@@ -202,6 +199,15 @@ func (c *Account) addHazards(
 		}
 	}
 	return nil
+}
+
+// addOnceRetimed adds the doubt of a hazard that needs a fetcher to be retimed. It begins no sooner than that may be,
+// since whether the hazard lasts so long may be for a later phase to say.
+func (c *Account) addOnceRetimed(h *root.Hazard, met keyset.Span, retimedFrom int64, causes verdict.CauseSet) {
+	if h.SetsBack == 0 && causes != 0 && retimedFrom < h.To {
+		met.From = max(met.From, retimedFrom)
+		c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: causes})
+	}
 }
 
 // untimedAt returns the causes of which a timer that the model lacks may fail it in a second, and until when.
