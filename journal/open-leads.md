@@ -107,7 +107,7 @@ It has about 184,000 lines, and should have under 175,000. A search for unreacha
 - `TestDistantReplicas` once had no step at 600 ms, at a load of 150.
 - On a starved machine `TestSchedules` has no step even between near replicas, and an audit that runs out of time has the checker report unread runs as lost.
 - The simulation has no clock that stands still, and brings old voters back only all together.
-- Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials, where the test finds room for them. Its shares and records are equal.
+- Case 7600211 of `TestARehearsalEqualsThePlainSchedulers` is `undecided` for its denials. The test looks for room only at the site that the report names, by its real peak and not the census's bound. The other site is short, so the decision is right.
 - Case 9500072 of `TestSitesThatArriveOrChangeEqualThePlainSchedulers` is `undecided` by the bound on replays, which that test does not expect. It takes 40 processor seconds.
 - The start-up rule's model has been searched to its end only for three replicas.
 - A client's story does not say that its cache's signals lacked a key.

@@ -9,8 +9,8 @@ Found by: [the test of seeds](../luck-without-a-list.md#the-test-of-seeds), a te
 | Forwarders with a pair of caches, which get the new key 10 hours late. All users fail if both do. | 5 of 16 | 4 | 0 |
 | Stale clients of 100 sound caches, who fail together at their cache's hour | 7 of 24 | 4 | 0 |
 | The same with 12 caches | 10 of 16 | 3 | 0 |
-| Two resolvers with 60% of the margin each, of which each fails at one hour in five | 9 of 32 | 4 | 0 |
-| Two sound caches, with such clients | 7 of 32 | 2 | 1 |
+| Two resolvers with 60% of the margin each, of which each fails at one hour in five | 10 of 32 | 4 | 0 |
+| Two sound caches, with such clients | 7 of 32 | 3 | 1 |
 | 300 that lose 30% of their packets, under a limit of three | some | 2 of 16 | 0 |
 
 **Cause.** A replay moved one resolver, and [the spread](a-fleets-draws-decided-near-a-limit.md) saw only the failures that this seed had, each as if it came alone.
