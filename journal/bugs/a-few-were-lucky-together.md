@@ -34,4 +34,13 @@ Found by: [the test of seeds](../luck-without-a-list.md#the-test-of-seeds), a te
 
 **Cost.** `halvard` at 2% takes the same work. More plans near a limit are `undecided`. With 12 caches and a peak that allows 9 of them to fail at once, 2 of 16 seeds are. `root-2018` with 1% stranded and repairs after two days was a `go` on 2 of 6 seeds and a `no-go` on one, and is now no `go`.
 
-**What is left** is the error of sampling. Sixteen draws miss a failure of one in five once in 35 times, which is the one `go` in the table. Of the four large resolvers that 5,000 inputs had shown, one is still a `go`. No more than one of its 768 replays breaks a limit, which a `go` allows.
+**Still open** is the error of sampling. Sixteen draws miss a failure of one in five once in 35 times, which is the one `go` in the table. Of the four large resolvers that 5,000 inputs had shown, one is still a `go`. No more than one of its 768 replays breaks a limit, which a `go` allows.
+
+5,000 fresh inputs, from 2140000, had two failures. Both have a loss of 30%, and neither is by timers alone. I tried each on 300 seeds:
+
+| Input | `no-go` | `go` |
+|---|--:|--:|
+| 2144148, a fleet of 300 under a limit of three | 3 | 42 |
+| 2141505, one large client of one cache | 2 | 80 |
+
+The first is at the one in a hundred that a `go` must exclude, so `TestRareLuckOfAHandfulIsNeverMissed` is expected to fail. To show so rare an event on every seed takes hundreds of draws of everybody, which is the first option above.

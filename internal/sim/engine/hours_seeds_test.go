@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -183,6 +185,18 @@ func TestTheDrawsOfAHandfulDecideNoPhase(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One seed in a hundred is a no-go, and on one in seven the other draws show too few failures.
+func TestRareLuckOfAHandfulIsNeverMissed(t *testing.T) {
+	testsize.Long(t)
+	p, pop := closeCall(2144148).Load(t)
+	var wrong error
+	expected := errors.New("the seed decides")
+	if found, _ := goesBesideNoGoes(t, p, pop); len(found) > 0 {
+		wrong = fmt.Errorf("%w: %v", expected, found)
+	}
+	known.Issue(t, wrong, expected)
 }
 
 // In each, nobody's hours can break a limit alone.
