@@ -27,7 +27,7 @@
 
 **Strangers.** A jumping source that is not registered counts with [the mean at its most](bugs/newcomers-hid-a-strangers-jump.md).
 
-**The test.** The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80. After [the rule for jumps](one-rule-for-jumps.md) it passed 2,000 more from seed 50,000. Seed 51,150 was left out: one row of its update is the sum of the others, which is refused as a row of totals. The healthy two years passed on three replicas with weekly imports.
+**The test.** The seeded test passed 2,000 records from seed 10,000 (`-margins 2000 -first-margin 10000`), and 42831560 fails 2 of its first 80. After [the rule for jumps](one-rule-for-jumps.md) it passed 2,000 more from seed 50,000. Seed 51,150 stopped that run: one row of its update is the sum of the others, which is rightly refused as a row of totals. The updates now have the column `# no totals`, and it passes. After [the room for chance](bugs/a-lag-used-the-room-for-chance.md) and [the further seeds](bugs/the-first-seed-excused-a-lack.md), 2,000 from seed 300,000 passed, and at 83dfb135 2,000 from seed 400,000, with none left out. Both times the 13 cases of the gate were right, and the healthy two years needed no reason on `up --replicas 3` (`go test ./test/gate -run TwoYears -import-every 7 -cluster FILE`, 304 s).
 
 **Leads that showed nothing.** A replica with 96 MiB saved `revoke` without a reason after an update of 450,000 counts. An operator's rows without K2, 49 and 89 days after its publication, leave the switch `undecided`.
 

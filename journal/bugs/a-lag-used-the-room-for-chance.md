@@ -4,7 +4,7 @@ Found by: reading the gate's margin, and then on the real program.
 
 **How it showed.** 300 resolvers with 20 users each fail for four hours after the switch, about 700 users at once, under limits of 2,000. The margin was 1,283. A bank with 1,100 users signalled without K2, and `revoke` needed no reason. The same news as an observation left the phase `undecided`, since the other 183 users are too few for chance. A jump passed likewise, and so would added users.
 
-**Cause.** The check of drift and chance only said whether a limit broke, so the gate knew only the records' margin. That check also held the drift against the limit, and then the chance, but never both.
+**Cause.** The check of drift and chance only said whether a limit broke, so the gate knew only the records' margin. That check also held the drift against the limit, and then the chance, but never both. That part was only read: adding them up changed no decision of that fleet under five limits near its edge, on six seeds each.
 
 **Fix.** One tally has the drift and the spread on top. A `go` must stand with it, and its report keeps that limit as `limit_with_chance`. The gate weighs lags, jumps and eased terms against what is left, here 815.
 

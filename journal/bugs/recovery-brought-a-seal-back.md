@@ -21,4 +21,6 @@
 
 **Tests.** `TestNoSealComesBackAfterItsFindingWasLost`, `TestTwoRestoresOfOneBackupShareNoLaterSeal`, `TestTwoRestoresOfOneBackupShareNoSealOfALaterStep`, `TestNoSealComesBackAfterAGapThatTheRecordDidNotSee` and `TestARecoveryPassesOverTheEraOfOneThatItsLogLacks`, each seen to fail before.
 
+On the real program, two restores that each saved another resolver's lack had one seal before, and now have two.
+
 **Cost.** None.
