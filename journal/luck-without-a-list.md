@@ -56,6 +56,7 @@ Later runs, by `-luck-from` and `-luck-cases`:
 | Before the spread | 5,000 from 810000 | 12 | 0 | 9 | 3 |
 | The spread, without caches and its second cap | 4,953 from 920000 | 4 | 0 | 1 | 3 |
 | The spread | 5,000 from 1030000 | 4 | 0 | 0 | 4 |
+| [The luck of a few together](bugs/a-few-were-lucky-together.md) | 5,000 from 2140000 | 2 | 0 | 1 | 1 |
 
 All other failures had a loss of 30%. I tried eight of those large resolvers on 1,000 seeds each. None of their phases that is ever a `go` was a `no-go` on over 7.
 
@@ -75,6 +76,20 @@ The first four ran before the spread was added.
 | A phase with and without a future | 256 inputs, no difference |
 | The work of replays with and without one | 3 of 250 differed, one of them [under the same key](bugs/the-bound-on-replays-saw-the-future.md). After the fix 1 of 3,000 does, whose key differs too. |
 | That work under overload, with 1 and 5 threads and other futures, in a build that reports it | No difference, but only about 20 inputs finished |
+
+After [the luck of a few together](bugs/a-few-were-lucky-together.md), on a crowded machine:
+
+| Check | Result |
+|---|---|
+| The 18 cases of a false `go` | All right |
+| 135 earlier cases, with those of plays and operators | 134 right. `explain-plays-the-unsealed-rest` could not be set up, with the change or without. |
+| The two BINDs above, in `TestASoundRootSparesNobodyTheReplays` | No `go` beside a `no-go` |
+| The PowerDNS, as 300 below 100 Unbounds in 50 variants of TTL, cycle, clock and restart | Equal to 42831560. They fail only if their clock is 10 minutes fast under a TTL of an hour, which is past the signatures' margin. The reported failure was not found. |
+| `prefix.py` from 8810000 | 42 inputs, 278 comparisons, no difference |
+| `trails.py` from 8820000 | 18 inputs, 90 comparisons, no difference |
+| `interims.py` from 8830000 | 30 inputs, of which 12 were skipped or given up. No difference. |
+| `record`, `root-2018` and `rsa-to-ecdsa` | Each stays a `go`. |
+| `halvard` at 2%, three programs side by side | A `go` in 138 processor seconds, against 140 before and 147 in 42831560. On another seed 105, against 104 before. |
 
 ## Wrong guesses
 

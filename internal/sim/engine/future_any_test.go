@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
@@ -78,4 +80,21 @@ func withRows(t *testing.T, p *plan.Plan, pop *population.Population, rows strin
 	}
 	t.Log("-- update.csv --\n" + rows)
 	return next
+}
+
+// Under a longer TTL a later look gives a cache fewer readings. Their number decides whether one behaviour of each
+// client stands for many, in earlier phases too.
+func TestTheNumberOfLaterReadingsReachesNoPhase(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	const seed = 9910018
+	p, pop := generators[seed%len(generators)](seed).Load(t)
+	short := outcomeOf(t, p, pop, seed)
+	long := short.under(t, withFuture(p, pop, "a step raises the TTL", p.Steps[0].At))
+	var wrong error
+	expected := errors.New("one key has two results")
+	if short.job.PhaseKey(0) == long.job.PhaseKey(0) && short.phases[0].Digest != long.phases[0].Digest {
+		wrong = expected
+	}
+	known.Issue(t, wrong, expected)
 }
