@@ -87,7 +87,8 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventor
 	given.Partial = !v.adding
 	for _, r := range rows {
 		r.Fill(given)
-		if r.LeftBlank && given.Partial { // Its date would pass for a look at the keys.
+		// Its date would pass for a look at the keys. Earlier releases took it so, and a retraction must find that.
+		if r.LeftBlank && given.Partial && (!v.retracts(&r) || !world.HasRow(record, given)) {
 			given.Row[value.ObservedAt] = ""
 		}
 		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {

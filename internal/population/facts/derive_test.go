@@ -246,3 +246,32 @@ func TestABlankCellOfADatedCountIsNoLook(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherLinesMembersSilenceNoDate(t *testing.T) {
+	t.Parallel()
+	const counted = `{"id": "b", "users": 3, "observed_at": "60d"}` + "\n"
+	for line, isLook := range map[string]bool{
+		`{"id": "a", "observed_at": "50d"}`: true, `{"id": "a", "users": null, "observed_at": "50d"}`: false,
+	} {
+		update := population.Revision{Update: []population.Source{{Name: "news.jsonl", Data: []byte(counted + line)}}}
+		next, _, err := bind(after(t, "id,software\na,unbound\nb,unbound")).Revise(t.Context(), update)
+		if got := written(t, must.Have(next, err)); strings.Contains(got, "2021-02-20") != isLook {
+			t.Errorf("after %s:\n%s", line, got)
+		}
+	}
+}
+
+// The last release kept a blank row as a date alone.
+func TestABlankRowRetractsTheLookThatItOnceGave(t *testing.T) {
+	t.Parallel()
+	const registered, blank = "id,software,users\na,unbound,7", "id,users,observed_at\na,,60d"
+	const seen = "id,learned,observed_at\na,K1,60d"
+	for _, c := range []struct{ saved, left []string }{
+		{[]string{"id,observed_at\na,60d"}, nil}, {[]string{blank}, nil}, {[]string{seen, blank}, []string{seen}},
+	} {
+		got := written(t, after(t, registered, append(c.saved, "-"+blank, "-"+blank)...))
+		if want := written(t, after(t, registered, c.left...)); got != want {
+			t.Errorf("after %q:\n%s\nwant\n%s", c.saved, got, want)
+		}
+	}
+}

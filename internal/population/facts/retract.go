@@ -25,6 +25,14 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	return next, err
 }
 
+// HasRow reports whether an update has given a record just that row.
+func (w *World) HasRow(r Record, row *Row) bool {
+	s := w.statement(row, w.read(nil, row))
+	_, isEntered := s.numberIn(r.Facts, false)
+	_, isMerged := w.mergedRow(r, &s)
+	return isEntered || isMerged
+}
+
 func (w *World) retractFromSender(r Record, row *Row) (Record, *fault.Error) {
 	before, own, after := r.Facts.around(row.Sender)
 	part := Record{Facts: own}

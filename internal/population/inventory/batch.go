@@ -25,10 +25,10 @@ type batch struct {
 	// recent holds cells that have been encoded, by a hash of their column and text. Most columns have few values.
 	recent    []recentCell
 	id, group string
-	// given is that of the current row.
-	given value.FieldSet
-	// asked holds the fields for which a row has had a column, even an empty one.
-	asked value.FieldSet
+	// given is that of the current row, and asked holds the fields for which it has a column, even an empty one.
+	given, asked value.FieldSet
+	// asksSoftware is set once a row has had that column.
+	asksSoftware bool
 }
 
 // A recentCell says where a column's text is encoded in the batch's bytes.
@@ -41,7 +41,7 @@ type recentCell struct {
 // rowBounds says where a row's cells, id and group end in the batch's bytes.
 type rowBounds struct {
 	cells, id, group, line int32
-	given                  value.FieldSet
+	given, asked           value.FieldSet
 }
 
 // newBatch returns one that remembers 2^recentBits cells.
@@ -55,11 +55,13 @@ func (b *batch) begin(before Origin) {
 	clear(b.Upstreams)
 	b.Out, b.bounds = b.Out[:0], b.bounds[:0]
 	b.id, b.group = "", ""
-	b.before, b.given = before, 0
+	b.before = before
+	b.given, b.asked = 0, 0
 }
 
 // note records that the current row has a column, and whether it fills that in.
 func (b *batch) note(column int, blank bool) {
+	b.asksSoftware = b.asksSoftware || column == value.Software
 	if 0 <= column && column < value.FieldCount {
 		b.asked |= 1 << column
 	}
@@ -126,10 +128,16 @@ func (b *batch) endRow(line int) *fault.Error {
 	b.Out = append(append(b.Out, id...), group...)
 	b.id, b.group = "", ""
 	b.bounds = append(b.bounds, rowBounds{
-		end, end + int32(len(id)), int32(len(b.Out)), b.before.Line + int32(line), b.given,
+		end, end + int32(len(id)), int32(len(b.Out)), b.before.Line + int32(line), b.given, b.asked,
 	})
-	b.given = 0
+	b.given, b.asked = 0, 0
 	return nil
+}
+
+// isLeftBlank goes by the row's own columns, since those of JSON Lines differ.
+func (r rowBounds) isLeftBlank() bool {
+	const date, keys = 1 << value.ObservedAt, 1<<value.Anchors | 1<<value.Learned
+	return r.given == date && r.asked&keys == 0 && r.asked&^(date|value.Provenance) != 0
 }
 
 // sorted returns the rows by id. Their text lies in that order too, so that later steps read memory in long runs.
@@ -139,7 +147,7 @@ func (b *batch) sorted() []Row {
 	var start int32
 	for i, end := range b.bounds {
 		b.written[i] = Row{Cells: text[start:end.cells], ID: text[end.cells:end.id], Group: text[end.id:end.group],
-			Origin: Origin{b.before.File, end.line}, Given: end.given}
+			Origin: Origin{b.before.File, end.line}, Given: end.given, LeftBlank: end.isLeftBlank()}
 		start = end.group
 	}
 	rows := make([]Row, len(b.written))

@@ -48,7 +48,7 @@ func (c *Collection) Read(content io.Reader, name string, file int) error {
 	workers.SetLimit(parallel.Affordable(BatchBytes, runtime.GOMAXPROCS(0)))
 	batchesBefore, rowsBefore := len(c.Batches), c.total.Load()
 	var read progress
-	var asked atomic.Uint64
+	var asksSoftware atomic.Bool
 	const recentBits = 12
 	idle := sync.Pool{New: func() any { return newBatch(recentBits) }}
 	text := input.Text(bufio.NewReaderSize(content, blockBytes/4)) // By itself it would read a page at a time.
@@ -62,7 +62,7 @@ func (c *Collection) Read(content io.Reader, name string, file int) error {
 			if err != nil {
 				err.Line += linesBefore
 			}
-			asked.Or(uint64(b.asked))
+			asksSoftware.CompareAndSwap(false, b.asksSoftware)
 			full := c.Add(b.sorted(), b.Upstreams)
 			if err == nil && c.total.Load() > value.MaxResolvers {
 				err = TooManyResolvers()
@@ -89,7 +89,7 @@ func (c *Collection) Read(content io.Reader, name string, file int) error {
 	if err != nil {
 		return err.At(name, err.Line)
 	}
-	settleUnanswered(batches, value.FieldSet(asked.Load()))
+	settleUnanswered(batches, asksSoftware.Load())
 	return nil
 }
 
@@ -206,16 +206,12 @@ func (p *progress) failed() bool {
 
 // settleUnanswered makes the rows of one file opaque that say neither what they run nor how they update, if the
 // file asks for the software. The default, a flawless RFC 5011 resolver, must not stand in for a missing answer.
-// It also marks the rows that are left blank.
-func settleUnanswered(batches [][]Row, asked value.FieldSet) {
-	const date, keys = 1 << value.ObservedAt, 1<<value.Anchors | 1<<value.Learned
-	datesOthers := asked&keys == 0 && asked&^(date|value.Provenance) != 0
+func settleUnanswered(batches [][]Row, asked bool) {
 	cell := string(value.AppendCell(nil, value.Updates, OpaqueValue))
 	parallel.For(len(batches), func(b int) {
 		for i := range batches[b] {
 			r := &batches[b][i]
-			r.LeftBlank = datesOthers && r.Given == date
-			r.Unanswered = asked&(1<<value.Software) != 0 && r.Given&(1<<value.Software|1<<value.Updates) == 0
+			r.Unanswered = asked && r.Given&(1<<value.Software|1<<value.Updates) == 0
 			if r.Unanswered {
 				r.Cells += cell
 			}

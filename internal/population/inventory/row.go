@@ -27,7 +27,7 @@ type Row struct {
 	Number int32
 	// Unanswered is set if it is opaque only because it left its software blank.
 	Unanswered bool
-	// LeftBlank is set if it has only a date, in a file that dates other fields than the keys.
+	// LeftBlank is set if it has only a date, beside empty cells for other fields and none for the keys.
 	LeftBlank bool
 	// Given holds the fields and the group that its file fills in, even with their defaults.
 	Given value.FieldSet
