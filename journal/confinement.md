@@ -11,7 +11,7 @@
 A confinement calls its work once, makes nobody wait, and does nothing while another guard has work. A command is stopped
 at four fifths of the budget, or at the whole if it runs nodes itself. A request is stopped at the whole, but only once a
 quarter has been added since it came, so a full replica still answers. It gets 503, since the memory may be another's.
-The lines give 409 while no other request holds a body, and a confinement [only to a read that was alone](bugs/a-read-that-never-fitted-was-invited-again.md). The nodes' own traffic is not confined.
+Only the lines give 409, and only while no other request holds a body. The nodes' own traffic is not confined.
 
 The frame of the commands and the router apply it. A command that lasts, such as `watch`, says so in the table of
 commands and confines each round. A command that ignores its context is left behind after half a second, or 1.5 s if it
@@ -30,6 +30,6 @@ talks to a journal. One that must show a result or stop other programs gets 5 s.
 **Cost.** A rehearsal of the example took a median of 4.58 s against 4.52 s, within the spread of three runs on 32 cores.
 
 **What is left.** With 64 MiB, a command has mapped 70 to 130 MiB by the time that it is stopped. A request cannot be left
-behind, so code that ignores its context must ask for room first.
+behind, so code that ignores its context must ask for room first. A request that never fits and has no line gets 503.
 
 The two tests give each command and request one thread and bound its processor time, so a busy machine cannot fail them.

@@ -230,23 +230,17 @@ func TestARouteWithoutAGuardOfItsOwnIsConfined(t *testing.T) {
 	}
 	debug.SetMemoryLimit(64 << 20)
 	_, mux := mounted()
-	outgrow := func(_ http.ResponseWriter, r *http.Request) error {
+	mux.Handle("GET /v1/new", wire.Allow(pki.Operator), func(_ http.ResponseWriter, r *http.Request) error {
 		defer runtime.KeepAlive(make([]byte, 80<<20))
 		runtime.GC()
 		<-r.Context().Done()
 		return r.Context().Err()
-	}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for method, want := range map[string]int{
-		http.MethodGet: http.StatusConflict, http.MethodPost: http.StatusServiceUnavailable,
-	} {
-		mux.Handle(method+" /v1/new", wire.Allow(pki.Operator), outgrow)
-		got := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, method, "/v1/new", nil))
-		if got.Code != want || !strings.Contains(got.Body.String(), "budget of 64 MiB") {
-			t.Errorf("%s: got %d %s", method, got.Code, got.Body)
-		}
-		runtime.GC()
+	got := ask(mux, pki.Operator, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/new", nil))
+	if got.Code != http.StatusServiceUnavailable || !strings.Contains(got.Body.String(), "budget of 64 MiB") {
+		t.Errorf("got %d %s", got.Code, got.Body)
 	}
 }
 

@@ -44,7 +44,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		err = fault.BadInputf("the request cannot be read: %w", err)
 	} else {
-		err = memory.Serve(ctx, r.Method, func(ctx context.Context) error { return h(ctx, w, query) })
+		err = memory.Serve(ctx, func(ctx context.Context) error { return h(ctx, w, query) })
 	}
 	if err == nil {
 		return

@@ -843,10 +843,10 @@ A cost or a wait grew unchecked, or the guard of memory counted it wrongly. Now 
 | [a-play-kept-its-jobs-scenes](a-play-kept-its-jobs-scenes.md) | A play kept the scenes of earlier rounds |
 | [a-team-slowed-a-tiny-play](a-team-slowed-a-tiny-play.md) | A team of helpers slowed a tiny play |
 | [backup-in-a-tmpfs-killed-its-replica](backup-in-a-tmpfs-killed-its-replica.md) | A backup in a tmpfs killed its replica |
+| [a-wait-was-blamed-for-the-nodes-memory](a-wait-was-blamed-for-the-nodes-memory.md) | A wait for a report was refused for the replica's own memory |
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
 | [cache-tiers-hung-a-play](cache-tiers-hung-a-play.md) | Twenty tiers of caches hung a play |
 | [census-was-read-past-an-interruption](census-was-read-past-an-interruption.md) | A census was read on after an interruption |
-| [a-read-that-never-fitted-was-invited-again](a-read-that-never-fitted-was-invited-again.md) | A read that never fitted was invited to come again |
 | [commands-and-routes-outside-the-guard](commands-and-routes-outside-the-guard.md) | Commands and routes ran outside the budget and the timeout |
 | [commands-outlived-their-timeout](commands-outlived-their-timeout.md) | Two commands outlived their timeout |
 | [crowd-never-became-ready](crowd-never-became-ready.md) | `up` with hundreds of workers never became ready |

@@ -3,7 +3,6 @@ package memory
 import (
 	"context"
 	"math"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -71,32 +70,22 @@ type requestKey struct{}
 // carriers counts the requests under way that have a body. Only those hold much outside a guard.
 var carriers atomic.Int64
 
-// arrived and answered count the calls of Serve.
-var arrived, answered atomic.Int64
-
 // Serve is Confine for one of the requests that a process answers side by side. It is spared until a quarter of the
 // budget has been added since it came, so a full node still answers small ones. It is then invited to come again:
-// the memory may be another's, and a write may have been saved. Only a read that was alone all along, and whose end
-// frees half of the budget, is refused for good.
-func Serve(ctx context.Context, method string, work func(context.Context) error) error {
+// the memory may be another's, and a write may have been saved.
+func Serve(ctx context.Context, work func(context.Context) error) error {
 	r := new(request)
-	earlier := answered.Load()
-	arrived.Add(1)
 	defer func() {
-		answered.Add(1)
 		if r.carries.Load() {
 			carriers.Add(-1)
 		}
 	}()
 	ctx = context.WithValue(ctx, requestKey{}, r)
 	err := confine(ctx, max(Budget(), liveHeap(false)+max(Budget()/4, ownBytes)), work)
-	switch {
-	case !isUnworded(err):
-		return err
-	case method == http.MethodGet && liveHeap(true) < Budget()/2 && arrived.Load() == earlier+1:
-		return Task{Doing: "answering", Fix: "ask for less"}.word(err)
+	if isUnworded(err) {
+		return invite(err)
 	}
-	return invite(err)
+	return err
 }
 
 // Carry says that the request of ctx has a body, for which it holds about so many bytes until it is answered.

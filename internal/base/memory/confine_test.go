@@ -3,47 +3,56 @@ package memory
 import (
 	"context"
 	"errors"
-	"net/http"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 )
 
-// Each request is stopped while twice the whole budget is in use, for which nobody has asked for room.
-func TestOnlyAReadThatNeverFitsIsRefused(t *testing.T) {
+// The request is alone, and takes twice the whole budget without asking for room.
+func TestARequestThatNeverFitsIsRefused(t *testing.T) {
 	const budget = 32 << 20
 	defer Budget() // It sizes the caches again.
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(budget))
-	outgrow := func(ctx context.Context) error {
+	runtime.GC()
+	err := Serve(t.Context(), func(ctx context.Context) error {
 		held := make([]byte, 2*budget)
 		<-ctx.Done()
 		runtime.KeepAlive(held)
 		return ctx.Err()
+	})
+	if !errors.Is(err, ErrTooLarge) {
+		t.Fatal("it was not stopped for its memory:", err)
 	}
-	var ofTheNode []byte
-	for _, c := range []struct {
-		name, method string
-		work         func(context.Context) error
-		want         fault.Kind
-	}{
-		{"a read alone", http.MethodGet, outgrow, fault.Refused},
-		{"a write, which may be saved", http.MethodPost, outgrow, fault.Unavailable},
-		{"a read that another request overtakes", http.MethodGet, func(ctx context.Context) error {
-			return errors.Join(Serve(ctx, http.MethodGet, func(context.Context) error { return nil }), outgrow(ctx))
-		}, fault.Unavailable},
-		{"a read while the node itself grows", http.MethodGet, func(ctx context.Context) error {
-			ofTheNode = make([]byte, 2*budget)
+	var wrong error
+	invited := errors.New("it is invited to come again")
+	if fault.KindOf(err) == fault.Unavailable {
+		wrong = invited
+	}
+	known.Issue(t, wrong, invited)
+}
+
+// The node's own work takes twice the budget, and ends just as the wait is stopped.
+func TestAWaitIsNotBlamedForWhatTheNodeHeldMeanwhile(t *testing.T) {
+	const budget = 32 << 20
+	defer Budget() // It sizes the caches again.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(budget))
+	runtime.GC()
+	err := Serve(t.Context(), func(ctx context.Context) error {
+		var node sync.WaitGroup
+		defer node.Wait()
+		node.Go(func() {
+			defer runtime.KeepAlive(make([]byte, 2*budget))
+			runtime.GC()
 			<-ctx.Done()
-			return ctx.Err()
-		}, fault.Unavailable},
-	} {
-		runtime.GC()
-		err := Serve(t.Context(), c.method, c.work)
-		if !errors.Is(err, ErrTooLarge) || fault.KindOf(err) != c.want {
-			t.Errorf("%s: got %v, of kind %v, want %v", c.name, err, fault.KindOf(err), c.want)
-		}
+		})
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	if !errors.Is(err, ErrTooLarge) || fault.KindOf(err) != fault.Unavailable {
+		t.Errorf("got %v, of kind %v", err, fault.KindOf(err))
 	}
-	runtime.KeepAlive(ofTheNode)
 }

@@ -137,7 +137,7 @@ func serveInBudget(handler Handler, w http.ResponseWriter, request *http.Request
 		return handler(w, request)
 	}
 	serve := func(ctx context.Context) error { return handler(w, request.WithContext(ctx)) }
-	return memory.Serve(request.Context(), request.Method, serve)
+	return memory.Serve(request.Context(), serve)
 }
 
 type callerKey struct{}
