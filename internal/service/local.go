@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
@@ -148,7 +150,11 @@ func (l *Local) PutBlobs(ctx context.Context, blobs [][]byte) error {
 		hashes[i] = journal.Hash(blob)
 	}
 	l.uploads.expect(hashes...)
-	return l.store.PutBlobs(ctx, blobs)
+	err := l.store.PutBlobs(ctx, blobs)
+	if errors.Is(err, disk.ErrFull) {
+		l.uploads.overflowed.Store(true)
+	}
+	return err
 }
 
 // Blob implements Service.

@@ -153,6 +153,7 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Delete: deletion,
 		})
 		if run.Deleted {
+			l.uploads.overflowed.Store(false)
 			l.discard(ctx, keys)
 		}
 		if !errors.Is(err, journal.ErrStale) {

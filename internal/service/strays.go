@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
@@ -23,6 +24,9 @@ const uploadLife = 10 * time.Minute
 type uploads struct {
 	mu   sync.Mutex
 	last map[string]use
+	// overflowed is set from an upload that found no room until the next deletion. That spares none, or the part
+	// which did fit would keep the disk full. A client that still wants its chunks sends them again.
+	overflowed atomic.Bool
 }
 
 type use struct {
@@ -110,7 +114,7 @@ func isInput(blob []byte) bool {
 func (l *Local) idle(s *stocktaking) map[string]bool {
 	idle := map[string]bool{}
 	for hash, uploaded := range s.unnamed {
-		if !uploaded || !l.uploads.expects(hash, l.store.Arrival(hash)) {
+		if !uploaded || l.uploads.overflowed.Load() || !l.uploads.expects(hash, l.store.Arrival(hash)) {
 			idle[hash] = true
 		}
 	}

@@ -62,3 +62,27 @@ func TestAStudyThatCannotBeReadCountsAsNone(t *testing.T) {
 		t.Errorf("got %v and %v", got, err)
 	}
 }
+
+func TestADeletionFreesAnUploadThatFilledTheDisk(t *testing.T) {
+	store := journaltest.New()
+	s := service.NewLocal(service.Config{Store: store, Compute: servicetest.New().Coordinator()})
+	must.Have(0, rehearseRow(t, s, "first", "a"))
+	must.Have(0, rehearseRow(t, s, "second", "a"))
+	inventory := must.Have(population.Parse("b.csv", []byte("id\nb")))
+	sparedBy := func(run string) bool {
+		must.Have(s.Delete(t.Context(), service.RunRequest{Run: run}))
+		_, err := s.Blob(t.Context(), string(must.Have(inventory.Manifest.Inventory[0].Hash.MarshalText())))
+		return err == nil
+	}
+	must.Have(service.Upload(t.Context(), s, inventory))
+	if err := s.PutBlobs(journaltest.WithoutRoom(t.Context()), [][]byte{[]byte("the rest")}); err == nil {
+		t.Fatal("the disk is not full")
+	}
+	if sparedBy("first") {
+		t.Error("the refused upload keeps its room")
+	}
+	must.Have(service.Upload(t.Context(), s, inventory))
+	if !sparedBy("second") {
+		t.Error("a later upload is not spared")
+	}
+}

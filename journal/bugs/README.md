@@ -933,6 +933,7 @@ The code took for granted that a file is sound, that there is room, or that its 
 | [odd-study-broke-the-record](odd-study-broke-the-record.md) | An odd study broke the record |
 | [recovery-needed-hard-links](recovery-needed-hard-links.md) | A recovery needed hard links |
 | [recovery-took-a-survivor-off-its-volume](recovery-took-a-survivor-off-its-volume.md) | A recovery took a survivor off its volume |
+| [refused-upload-kept-the-disk-full](refused-upload-kept-the-disk-full.md) | Deletions spared the upload that had filled the disk |
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [rename-replaced-a-linked-journal](rename-replaced-a-linked-journal.md) | A rename replaced the link to a journal |
 | [restart-beside-a-full-disk](restart-beside-a-full-disk.md) | A restart beside a full disk stopped the journal |

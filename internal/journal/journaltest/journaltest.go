@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
 // New returns an empty journal.
@@ -80,7 +81,17 @@ func (m *memoryLog) Changed() <-chan struct{} {
 	return m.changed
 }
 
-func (m *memoryLog) PutBlobs(_ context.Context, blobs [][]byte) error {
+type withoutRoomKey struct{}
+
+// WithoutRoom returns a context with which no blob fits the disk.
+func WithoutRoom(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutRoomKey{}, true)
+}
+
+func (m *memoryLog) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	if ctx.Value(withoutRoomKey{}) != nil {
+		return fault.Unavailablef("nothing was saved: %w", disk.ErrFull)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, blob := range blobs {
