@@ -98,6 +98,18 @@ func TestALateAddressTakesJustItsOwnSignals(t *testing.T) {
 	same(t, []bool{false, false}, []bool{trustsK2(retracted, "192.0.2.8"), trustsK2(retracted, network)})
 }
 
+func TestALateAddressLeavesItsPrefixNoKey(t *testing.T) {
+	const first, row = "id,updates\n" + network + ",package", "|id,software\n192.0.2.8,bind"
+	signal := "|" + signalFrom(8, "K1 K2", 50)
+	same(t, false, trustsK2(after(t, first+row+signal), network))
+	var wrong error
+	kept := errors.New("the prefix keeps another resolver's key")
+	if trustsK2(after(t, first+signal+row), network) {
+		wrong = kept
+	}
+	known.Issue(t, wrong, kept)
+}
+
 func planWithATheft() *plan.Plan {
 	return must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
 		"publish: [K2]}, {id: switch, at: 50d, sign: [K2], compromise: [K1]}, {id: revoke, at: 60d, revoke: [K1]}", 1))))
