@@ -28,6 +28,4 @@ Of 1,200 cases from 7100000 on, six complain. Three are in the second table. 710
 
 741000269 was the same for an Unbound with an early key, which validates in that phase either way. It no longer complains, since its observed life is now `unknown` too.
 
-Of 1,200 cases from 7100000 on, six complain. Three are in the second table. 7101010 is a false observation: a cache's running hold-down is not shown, so the cache fails, and its client falls back to a frozen site whose set it can still verify. It passes once corrected. 7100190 and 7100736 have an `unknown` whole life below a Knot with an early key, and were not traced further.
-
 8800008, 8800214, 8800294 and 8800354 were only read. In each the whole life is `unknown` and does not fail, and a cache or the resolver has a key before it is published: a Knot in three, and an Unbound in the first.

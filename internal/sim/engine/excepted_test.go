@@ -1,12 +1,10 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -143,27 +141,32 @@ steps: [{id: publish, at: 10d, publish: [B], sign: [A, B]}, {id: switch, at: 60d
 	}
 }
 
-// A resolver that lacks the key keeps that cause under overload, and its twin lacks the key as well.
+// The site serves nothing from day 70 on, or has ample room.
 func TestAnExceptedLackOfTheKeyHidesNoOverload(t *testing.T) {
-	decision := func(anchors string) report.Decision {
-		p, pop := populationtest.Case{Plan: `start: 2027-01-01
+	decision := func(fields string, perSecond int) report.Decision {
+		p, pop := populationtest.Case{Plan: fmt.Sprintf(`start: 2027-01-01
 end: 80d
 zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
-sites: [{name: a, changes: [{at: 70d, udp_per_second: 0, tcp_per_second: 0}]}]
-limits: {users_failing: 1%, except: [stale-anchor]}
-steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`,
-			Groups: "groups: [{name: h, count: 1, software: knot, updates: manual, anchors: [" + anchors + "]}]",
+sites: [{name: a, changes: [{at: 70d, udp_per_second: %d, tcp_per_second: %[1]d}]}]
+limits: {users_failing: 1%%, except: [stale-anchor, lost-state]}
+steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`, perSecond),
+			Groups: "groups: [{name: h, count: 1, " + fields + "}]",
 		}.Load(t)
 		return run(t, newJob(t, p, pop, 1))[2].Decision
 	}
-	var wrong error
-	expected := errors.New("the excepted fault makes a go")
-	if decision("A, B") == report.NoGo && decision("A") == report.Go {
-		wrong = expected
+	for _, fields := range []string{
+		"software: knot, updates: manual", "software: unbound, updates: manual", "software: bind, updates: manual",
+		"software: powerdns", "software: dnsmasq, observed_at: 65d", "software: resolved",
+		"software: knot, state: lost, restarts: [{every: 7d}]",
+	} {
+		has, lacks := fields+", anchors: [A, B]", fields+", anchors: [A]"
+		got := []report.Decision{decision(has, 0), decision(lacks, 0), decision(lacks, 1000)}
+		if got[0] != report.NoGo || got[1] == report.Go || got[2] != report.Go {
+			t.Errorf("%s: with the key, without it, and without it at an ample site: %v", fields, got)
+		}
 	}
-	known.Issue(t, wrong, expected)
 }
 
 func TestOneReasonForLackingAKeyHidesNoOther(t *testing.T) {

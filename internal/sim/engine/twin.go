@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -50,11 +51,43 @@ func (s *shardRecords) uncover(account *resolver.Account, b *population.Behaviou
 		t.player.Interrupted, t.player.Allocate = s.player.Interrupted, s.player.Allocate
 	}
 	t.player.Account, t.account.Counted = &t.account, account.Counted
-	if err := t.player.PlayWhileBelieved(s.drawn.Key, j.behaviourWithout(excepted, b)); err != nil {
-		return err
+	twins, err := t.play(j, s.drawn.Key, j.behaviourWithout(excepted, b))
+	account.Failures = overlay(failures, twins, excepted)
+	return err
+}
+
+// play returns a twin's failures. If it still has an excepted cause, such as the lack of a key, no drop shows in them.
+// So it is played once more with every key, and is in doubt wherever that fails of overload.
+func (t *twin) play(j *Job, key draw.Key, b *population.Behaviour) ([]verdict.Failure, error) {
+	excepted := j.Excepted()
+	err := t.player.PlayWhileBelieved(key, b)
+	hides := slices.ContainsFunc(t.account.Failures, func(f verdict.Failure) bool { return mayHide(f, excepted) })
+	if err != nil || !hides {
+		return t.account.Failures, err
 	}
-	account.Failures = overlay(failures, t.account.Failures, excepted)
-	return nil
+	failures := slices.Clone(t.account.Failures)
+	err = t.player.PlayWhileBelieved(key, j.withEveryKey(b))
+	var dropped []verdict.Failure
+	for _, f := range t.account.Failures {
+		if f.Cause == verdict.Overload {
+			doubt := verdict.Failure{Span: f.Span, Cause: verdict.Timing, Maybe: verdict.SetOf(verdict.Overload)}
+			dropped = append(dropped, doubt)
+		}
+	}
+	return overlay(failures, dropped, excepted), err
+}
+
+// withEveryKey returns a behaviour with fixed anchors. Those of later phases do nothing, since its program takes any.
+func (j *Job) withEveryKey(b *population.Behaviour) *population.Behaviour {
+	return b.Altered(func(b *population.Behaviour) {
+		b.Profile = j.soundProfile(b.Profile, ofTheProgram)
+		b.Updates, b.AnchorRefresh = population.Manual, population.AnchorRefresh{}
+		b.SetObservation(population.Observation{Anchors: j.root.OtherKey() - 1})
+		b.SeenBefore, b.Installs = nil, slices.Clone(b.Installs)
+		for i := range b.Installs {
+			b.Installs[i].Anchors = b.Anchors
+		}
+	})
 }
 
 func mayHide(f verdict.Failure, excepted verdict.CauseSet) bool {
@@ -177,7 +210,7 @@ func planWithout(causes verdict.CauseSet, p *plan.Plan) (_ *plan.Plan, differs b
 func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour) *population.Behaviour {
 	return b.Altered(func(b *population.Behaviour) {
 		if causes&ofTheProgram != 0 {
-			b.Profile = j.soundProfile(b.Profile)
+			b.Profile = j.soundProfile(b.Profile, causes)
 		}
 		if causes.Has(verdict.ClockError) {
 			b.ClockOffset, b.ClockDriftPPB = 0, 0
@@ -209,14 +242,20 @@ func (j *Job) behaviourWithout(causes verdict.CauseSet, b *population.Behaviour)
 
 var ofTheProgram = verdict.SetOf(verdict.UnsupportedAlgorithm, verdict.TooManyAnchors)
 
-// soundProfile returns one that lacks the excepted faults. It is kept, since only those with one profile share a class.
-func (j *Job) soundProfile(p *profile.Profile) *profile.Profile {
-	return must.Have(j.soundProfiles.Get(p, func() (*profile.Profile, error) {
+// A profileWithout names one that lacks the faults behind some causes.
+type profileWithout struct {
+	of     *profile.Profile
+	causes verdict.CauseSet
+}
+
+// soundProfile keeps what it returns, since only those with one profile share a class.
+func (j *Job) soundProfile(p *profile.Profile, causes verdict.CauseSet) *profile.Profile {
+	return must.Have(j.soundProfiles.Get(profileWithout{p, causes}, func() (*profile.Profile, error) {
 		sound := *p
-		if j.Excepted().Has(verdict.UnsupportedAlgorithm) {
+		if causes.Has(verdict.UnsupportedAlgorithm) {
 			sound.Algorithms, sound.NeedsEveryAlgorithm = ^profile.Algorithms(0), false
 		}
-		if j.Excepted().Has(verdict.TooManyAnchors) {
+		if causes.Has(verdict.TooManyAnchors) {
 			sound.MostAnchors = 0
 		}
 		return &sound, nil
