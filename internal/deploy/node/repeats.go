@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"regexp"
 	"sync"
 	"time"
 )
@@ -27,6 +28,9 @@ type repeats struct {
 
 type trouble struct{ message, run, peer string }
 
+// ports stand in the text of a failed handshake, and differ with each try.
+var ports = regexp.MustCompile(`:\d+`)
+
 func withFewRepeats(log *slog.Logger) *slog.Logger {
 	return slog.New(fewRepeats{log.Handler(), &repeats{count: map[trouble]int{}}})
 }
@@ -49,7 +53,7 @@ func (f fewRepeats) Handle(ctx context.Context, record slog.Record) error {
 
 // note counts a record, and returns how many like it there have lately been.
 func (r *repeats) note(record slog.Record) int {
-	key := trouble{message: record.Message}
+	key := trouble{message: ports.ReplaceAllString(record.Message, "")}
 	for attr := range record.Attrs {
 		switch attr.Key {
 		case "run":

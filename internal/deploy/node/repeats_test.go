@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -15,10 +16,13 @@ func TestALastingTroubleDoesNotFloodTheLog(t *testing.T) {
 		for try := range 1200 {
 			log.Warn("refused", "run", "first", "try", try)
 			log.Warn("refused", "run", "second")
+			log.Warn(fmt.Sprintf("handshake error from 127.0.0.1:%d: EOF", 40000+try))
 			log.Info("computed")
 			time.Sleep(100 * time.Millisecond)
 		}
-		for text, want := range map[string]int{"run=first": 10, "run=second": 10, "left out": 4, "computed": 1200} {
+		for text, want := range map[string]int{
+			"run=first": 10, "run=second": 10, "handshake": 10, "left out": 6, "computed": 1200,
+		} {
 			if got := strings.Count(lines.String(), text); got != want {
 				t.Errorf("%d lines of two minutes have %q, want %d", got, text, want)
 			}
