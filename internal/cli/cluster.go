@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -99,7 +100,8 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 	return change(ctx, home)
 }
 
-// asViewer asks whichever nodes run, and starts none. To a folder that has missed a rotation all would seem down.
+// asViewer asks whichever nodes run, and starts none. To a folder that has missed a rotation all would seem down,
+// and so they do once ctx has ended.
 func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, context.Context) error) error {
 	viewer, err := home.Admit(embedded.Person(pki.Viewer))
 	if err != nil {
@@ -110,7 +112,7 @@ func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, c
 	if err := home.CheckIssuers(client.Holders(ctx)); err != nil {
 		return err
 	}
-	return ask(client, ctx)
+	return cmp.Or(ask(client, ctx), context.Cause(ctx))
 }
 
 // memberRow describes one member's folder.

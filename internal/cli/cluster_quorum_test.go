@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -93,4 +94,23 @@ func TestACommandThatRunsTheReplicasOutlastsAWantOfAQuorum(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// To a command that was interrupted, or whose time has run out, every node seems down.
+func TestAQuestionThatWasCutShortPermitsNothing(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	if err := asViewer(t.Context(), home, (*node.Client).CheckLost); err != nil {
+		t.Fatalf("a recovery of a cluster that is down gives %v", err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	member := must.Have(home.Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+	for name, err := range map[string]error{
+		"a recovery": asViewer(ended, home, (*node.Client).CheckLost),
+		"a restore":  node.Restore(ended, member, t.TempDir(), strings.NewReader("")),
+	} {
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
 }

@@ -28,7 +28,7 @@ func (a *app) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the nodes, and what each unfinished run is waiting for",
 		Long: `Asks every replica and coordinator directly, so it needs no quorum. A node that does not
-answer within a second is down. The exit code is 4 if no node answers.`,
+answer within a few seconds is down. The exit code is 4 if no node answers.`,
 		Example: "  rollcall status --cluster demo/cluster.json",
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {

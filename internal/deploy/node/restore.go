@@ -29,6 +29,9 @@ func Restore(ctx context.Context, member *config.Member, dir string, backup io.R
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}
+	if ctx.Err() != nil { // Then all seem down.
+		return context.Cause(ctx)
+	}
 	if err := replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore()); err != nil {
 		return err
 	}
