@@ -813,6 +813,7 @@ A fixed wait or number of tries took a slow link, disk or peer for a dead one, o
 | [every-restart-listened-again](every-restart-listened-again.md) | Every restart listened again |
 | [false-alarm-split-the-next-election](false-alarm-split-the-next-election.md) | A false alarm split the next election |
 | [far-nodes-passed-for-dead](far-nodes-passed-for-dead.md) | From afar, healthy nodes passed for dead, and `cluster recover` went on beside them |
+| [far-worker-never-settled](far-worker-never-settled.md) | A far worker went back and forth between two coordinators |
 | [interrupted-recovery-went-on](interrupted-recovery-went-on.md) | After Ctrl-C or `--timeout`, `cluster recover` went on beside a working cluster |
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-result-passed-for-silence](large-result-passed-for-silence.md) | A large result passed for silence |

@@ -28,7 +28,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 	}
 	var backoff link.Backoff
 	for {
-		l, _, err := c.config.Dial.Reach(ctx, []string{address}, 0, func(err error) {
+		l, _, err := c.config.Dial.Reach(ctx, []string{address}, 0, 0, func(err error) {
 			c.log.Warn("cannot reach a peer; still trying", "address", address, "error", err)
 		})
 		if err != nil {

@@ -17,6 +17,8 @@ const (
 	BeatTicks = 4
 	// DeadTicks is the silence after which a link is closed even if there is nowhere else to go.
 	DeadTicks = 200
+	// tripTicks is added to the wait for the coordinator's first word, which takes a round trip.
+	tripTicks = 20
 	// RestFactor slows the heartbeats of a large, idle cluster, which would otherwise keep several cores busy.
 	RestFactor = 5
 )
@@ -164,7 +166,7 @@ func (s *session) end(ticket dispatch.Ticket) {
 
 // keepAlive counts beats rather than reading the clock, so that waking from a stall is not taken for silence.
 func (s *session) keepAlive(ctx context.Context) error {
-	for silent := 0; silent < s.Patience || s.crowded.Load() && silent < s.InCrowd; {
+	for silent := -tripTicks; silent < s.Patience || s.crowded.Load() && silent < s.InCrowd; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -49,10 +49,12 @@ func (dial Dialer) Open(ctx context.Context, address string, timeout time.Durati
 	return Over(stream), nil
 }
 
-// Reach tries the addresses in turn, beginning with number first, until one
-// answers or ctx ends. It calls failed, once, if none answers for some seconds.
-func (dial Dialer) Reach(ctx context.Context, addresses []string, first int, failed func(error)) (*Link, int, error) {
-	timeout, pause := firstDialTimeout, firstRedialPause
+// Reach tries the addresses in turn, beginning with number first, until one answers or ctx ends.
+// Each try has at least the time allowed. It calls failed, once, if none answers for some seconds.
+func (dial Dialer) Reach(
+	ctx context.Context, addresses []string, first int, allowed time.Duration, failed func(error),
+) (*Link, int, error) {
+	timeout, pause := max(firstDialTimeout, allowed), firstRedialPause
 	complainAt := time.Now().Add(lastDialTimeout)
 	for {
 		for i := range addresses {

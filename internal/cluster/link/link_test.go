@@ -84,6 +84,18 @@ func TestAttendantAnswersUntilTheCoordinatorFallsSilent(t *testing.T) {
 	}
 }
 
+func TestAFarCoordinatorsFirstWordIsWaitedFor(t *testing.T) {
+	for after, want := range map[time.Duration]error{1500 * time.Millisecond: ErrClosed, 2 * time.Second: ErrSilent} {
+		synctest.Test(t, func(t *testing.T) {
+			coordinator, worker := Pipe()
+			defer time.AfterFunc(after, coordinator.Close).Stop()
+			if err := attendant.Attend(t.Context(), worker); !errors.Is(err, want) {
+				t.Errorf("a link without a word for %v ended with %v", after, err)
+			}
+		})
+	}
+}
+
 func TestAttendantGivesBackOnlyShardsThatItHasNotBegun(t *testing.T) {
 	const eachShard = 30 * time.Millisecond
 	for askedAt, want := range map[int]int{2: 9, 15: 3, 18: 1, 19: 0} {

@@ -36,8 +36,9 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	})
 	next, patience := 0, dispatch.Silence
 	var backoff link.Backoff
+	var allowed time.Duration
 	for {
-		l, at, err := dial.Reach(ctx, addresses, next, func(err error) {
+		l, at, err := dial.Reach(ctx, addresses, next, allowed, func(err error) {
 			w.log.Warn("cannot reach any coordinator; still trying", "error", err)
 		})
 		if err != nil {
@@ -45,6 +46,10 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 		}
 		began := time.Now()
 		next, err = w.stay(ctx, l, addresses, at, dial, patience)
+		allowed = 0
+		if err == nil { // The better one has answered within this time, and may be too far for a shorter try.
+			allowed = homesick
+		}
 		// One coordinator after another falling silent means that they are busy, not dead.
 		if errors.Is(err, link.ErrSilent) && time.Since(began) < link.Settled {
 			patience = min(2*patience, link.DeadTicks)
