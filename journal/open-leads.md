@@ -48,6 +48,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **Verdicts**
 
 - The luck of a few together is [sampled](bugs/a-few-were-lucky-together.md), so a seed may miss it. Alike resolvers that are each over the margin are replayed as one, so their rare failures do not add up. The spreads of own draws and of caches' hours are not added either.
+- A rare failure of a large cache gets twice the spread that it needs, since its 16 draws count as four. 150 sound caches and an outage of two minutes need a limit of 5%, where 2% would do. A thin `go` of under 65,536 resolvers can cost seven times what it did before the other draws.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.

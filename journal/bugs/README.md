@@ -868,6 +868,7 @@ A cost or a wait grew unchecked, or the guard of memory counted it wrongly. Now 
 | [long-findings-held-up-the-replicas](long-findings-held-up-the-replicas.md) | Long findings held up every replica |
 | [lotteries-outgrew-a-worker](lotteries-outgrew-a-worker.md) | Lotteries side by side outgrew a worker |
 | [luck-walked-every-path](luck-walked-every-path.md) | The check of luck walked every path through the caches |
+| [small-caches-outgrew-the-budget](small-caches-outgrew-the-budget.md) | Many small caches outgrew the budget in the check of luck |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
 | [many-sweeps-took-most-of-the-work](many-sweeps-took-most-of-the-work.md) | An operator with many sweeps took most of the work |
 | [map-took-the-heaps-addresses](map-took-the-heaps-addresses.md) | The journal's map took the heap's addresses |

@@ -15,7 +15,7 @@ type Chance struct {
 	Alone [2]Moved
 	// Together is what the draws of their caches decide, for the clients of each cache. One other draw is tallied by
 	// the nearest cache and by the farthest. The last has ManyDraws of a few large caches.
-	Together [3]map[int]*Tally
+	Together [3]map[int]*Clients
 	// Spared tallies the times in which resolvers fail with any of those draws, but not in the records. The spread is
 	// at most so many. It is nil unless everybody had several.
 	Spared *Tally
@@ -35,7 +35,7 @@ func newMoved() Moved { return Moved{new(Tally), new(Tally)} }
 
 // NewChance returns an empty one, without Spared.
 func NewChance() Chance {
-	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [3]map[int]*Tally{{}, {}, {}}}
+	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [3]map[int]*Clients{{}, {}, {}}}
 }
 
 // Square returns what a resolver adds to Squares if it stands for so many users, of a total. It is rounded down.
@@ -47,23 +47,23 @@ func Square(users, standsFor, total int64) int64 {
 // userUnit lets the squares of any population be added up, though caches count their clients again.
 func userUnit(total int64) int64 { return total>>22 + 1 }
 
-// Below returns the tally of a cache's clients in one of Together.
-func (c Chance) Below(way, cache int) *Tally {
+// Below returns a cache's clients in one of Together.
+func (c Chance) Below(way, cache int) *Clients {
 	if c.Together[way][cache] == nil {
-		c.Together[way][cache] = new(Tally)
+		c.Together[way][cache] = new(Clients)
 	}
 	return c.Together[way][cache]
 }
 
 // Merge adds another of the same phase.
-func (c Chance) Merge(other Chance) {
+func (c Chance) Merge(f *Frame, other Chance) {
 	for way, own := range c.Alone {
 		own.Users.Merge(other.Alone[way].Users)
 		own.Squares.Merge(other.Alone[way].Squares)
 	}
 	for way, below := range other.Together {
 		for cache, clients := range below {
-			c.Below(way, cache).Merge(clients)
+			c.Below(way, cache).merge(f, clients)
 		}
 	}
 	if c.Spared != nil {
@@ -129,10 +129,10 @@ func (f *Frame) add(t *Tally, a amount) {
 }
 
 // joined counts the clients of each cache as one resolver.
-func (f *Frame) joined(below map[int]*Tally, total int64) Moved {
+func (f *Frame) joined(below map[int]*Clients, total int64) Moved {
 	all := newMoved()
 	for _, clients := range below {
-		users := f.amountOf(clients)
+		users := clients.amount(f)
 		f.add(all.Users, users)
 		f.add(all.Squares, users.with(users, func(a, b int64) int64 { return Square(a, b, total) }))
 	}

@@ -152,6 +152,9 @@ func (c changes) all() iter.Seq2[int64, *change] {
 	return func(yield func(int64, *change) bool) {
 		var sums []change
 		for index := range c {
+			if p := &c[index]; len(p.edges)+len(p.changes)+len(p.packed) == 0 {
+				continue
+			}
 			sums = sum(sums, &c[index])
 			for i := range sums {
 				if !yield(int64(index)*pageMinutes+int64(sums[i].minute), &sums[i]) {
