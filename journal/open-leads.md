@@ -6,6 +6,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` mostly fails for want of one, and gets it only from [faults that are further apart](schedules-at-a-distance.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
+- A replica that was paused while one of four was removed makes no majority with just one other. The journal then waits for the third.
 - A replica drops the calls in flight as it takes on a rotated certificate.
 - At 200 ms, with 1% loss and a slow disk, a failover can still take over 3 s: after several lost packets, or when [an entry of the lost leader comes a second late](bugs/late-heartbeat-split-the-election.md). `remedy` takes about 12 round trips for each trial, and `amend --update` 33 from a region without a replica.
 - `recurring-tenfold` may pass a budget of 12 GiB. [The account of a play's memory](fitting-somewhere.md) leaves out its shares, and `harmBelow` ignores `--threads`. A phase's records still travel whole.
