@@ -11,6 +11,7 @@ Found by: [the test of seeds](../luck-without-a-list.md#the-test-of-seeds), a te
 | The same with 12 caches | 10 of 16 | 3 | 0 |
 | Two resolvers with 60% of the margin each, of which each fails at one hour in five | 10 of 32 | 4 | 0 |
 | Two sound caches, with such clients | 7 of 32 | 3 | 1 |
+| Two sound caches above 60 that get the key late (middle-caches-split-the-luck) | 2 of 16 | 6 | 0 |
 | 300 that lose 30% of their packets, under a limit of three | some | 2 of 16 | 0 |
 
 **Cause.** A replay moved one resolver, and [the spread](a-fleets-draws-decided-near-a-limit.md) saw only the failures that this seed had, each as if it came alone.
@@ -20,7 +21,7 @@ Found by: [the test of seeds](../luck-without-a-list.md#the-test-of-seeds), a te
 - A cache's witnesses are played with *all* their caches at other hours. Those were played anew anyway.
 - The spread counts whoever fails with some draws and not with others, whichever the seed's own is. Unless the first sample clears a claim, each gets four other draws as in the records and four under drift. Of over 65,536 resolvers, only those get them who have more than a 65,536th of the users.
 - The clients of a cache count as one for what other draws of the caches change.
-- Up to 256 resolvers and caches with an eighth of `users_failing` or more get 16 draws, in every sample.
+- Up to 256 resolvers and caches with an eighth of `users_failing` or more get 16 draws, in every sample. Their clients count as one by the nearest such cache, and again by the farthest. With the nearest alone, a middle tier passed for independent.
 - Up to 65,536 resolvers, the spread is at most the users who fail at that time in some other draw.
 - One replay of a large resolver that breaks a limit is too many. It had been allowed 10 of 1,024, and twice that under drift, so luck of just over one in a hundred often passed.
 

@@ -215,6 +215,8 @@ func TestTheHoursOfSeveralTogetherDecideNoPhase(t *testing.T) {
 		"two resolvers": {"10%, peak: 10%", "- {name: isp, count: 2, users: 6, " + late + "- {name: h, count: 88}\n"},
 		"the clients of two caches": {"10%, peak: 10%", "- {name: h, count: 88, users: 10}\n" +
 			"- {name: c, count: 2, users: 0, software: powerdns, anchors: [A, B]}\n- {name: k, count: 120, upstream: c, " + late},
+		"two tiers of caches": {"1%, peak: 80%", "- {name: c, count: 2, users: 0, software: powerdns, anchors: [A, B]}\n" +
+			"- {name: m, count: 60, users: 0, upstream: c, " + late + "- {name: h, count: 200, upstream: m}\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

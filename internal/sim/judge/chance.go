@@ -14,8 +14,8 @@ type Chance struct {
 	// Alone is what their own draws decide: with their timers as in the records, and as they drift.
 	Alone [2]Moved
 	// Together is what the draws of their caches decide, for the clients of each cache. One other draw is tallied by
-	// the nearest cache and by the farthest. The last has ManyDraws of a few large caches.
-	Together [3]map[int]*Clients
+	// the nearest cache and by the farthest. So are ManyDraws, by those of a few large caches.
+	Together [4]map[int]*Clients
 	// Spared tallies the times in which resolvers fail with any of those draws, but not in the records. The spread is
 	// at most so many. It is nil unless everybody had several.
 	Spared *Tally
@@ -35,7 +35,7 @@ func newMoved() Moved { return Moved{new(Tally), new(Tally)} }
 
 // NewChance returns an empty one, without Spared.
 func NewChance() Chance {
-	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [3]map[int]*Clients{{}, {}, {}}}
+	return Chance{Alone: [2]Moved{newMoved(), newMoved()}, Together: [4]map[int]*Clients{{}, {}, {}, {}}}
 }
 
 // Square returns what a resolver adds to Squares if it stands for so many users, of a total. It is rounded down.
@@ -78,7 +78,7 @@ func (f *Frame) WithChance(t, drift *Tally, c Chance) *report.Limit {
 	for _, alone := range c.Alone {
 		widest = widest.with(f.spreadOf(alone, OtherDraws, t.Users), greater)
 	}
-	for way, times := range []int64{2, 2, ManyDraws / 2} {
+	for way, times := range []int64{2, 2, ManyDraws / 2, ManyDraws / 2} {
 		widest = widest.with(f.spreadOf(f.joined(c.Together[way], t.Users), times, t.Users), greater)
 	}
 	drifted := f.amountOf(drift)
