@@ -13,7 +13,7 @@
 
 An address with a row of its own still gives its prefix only bad news. The prefix also notes that it has signalled, which ends its lack. Signals under the prefix's own id, and those that format 5 stored, count as one more sender.
 
-**Left.** A prefix keeps what it heard from an address before that got a row of its own. So a /24 with fixed anchors validates by a small host's signal in one order of two updates, and fails in the other. Random orders on the real program found it, also in the last release. `TestALateAddressLeavesItsPrefixNoKey` is expected to fail. Taking the good signals back was not built: it would leave the prefix with that sender's older lacks, so adding a healthy host could put it in doubt.
+That also holds for what it sent [before it got that row](bugs/prefix-kept-a-late-rows-key.md).
 
 **Storage.** Only a sheet that has a sender is of format 6. No other blob changes, so no record needs to be stored anew.
 

@@ -264,33 +264,40 @@ func (m *signalMatcher) missedBy(id string) (facts.Set, error) {
 	return own, cmp.Or(err, m.records.err, m.networks.err)
 }
 
-// share leaves a resolver only the bad news of its signals, once a newcomer shows that they may be another's.
+// share leaves a resolver or a prefix only the bad news of its signals, once a newcomer shows that they may be another's.
 func (m *signalMatcher) share(newcomer string) error {
 	ids, err := m.rowsOf(&m.known, newcomer)
 	earlier := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.newcomers[id].ID != "" })
-	if areOne(ids) || !areOne(earlier) {
-		return err
-	}
 	world := m.from.world
-	for _, id := range earlier {
-		record := m.records.record(id)
-		if record.IsOnlySignals() {
-			continue
-		}
-		signals := world.Signals(record)
-		heard := world.Against(record, signals)
-		had, kept := world.SignalRows(signals), world.SignalRows(heard)
-		for _, cells := range had {
-			row := signalRow(id, &cells, inventory.Origin{}) // A row of no file is a retraction.
-			if !slices.Contains(kept, cells) && m.records.canRetract(id, &row) {
-				m.copies = append(m.copies, row)
+	if !areOne(ids) && areOne(earlier) {
+		for _, id := range earlier {
+			if record := m.records.record(id); !record.IsOnlySignals() {
+				signals := world.Signals(record)
+				m.replace(id, signals, world.Against(record, signals), newcomer)
 			}
 		}
-		if !slices.Equal(had, kept) {
-			m.add(id, heard, m.newcomers[newcomer].Origin)
+	}
+	for _, prefix := range m.around(newcomer) {
+		if _, isNew := m.newcomers[prefix]; !isNew {
+			sent := world.Signals(m.networks.record(prefix)).From(PlainID(newcomer))
+			m.replace(prefix, sent, m.heardBy(prefix, sent), newcomer)
 		}
 	}
 	return err
+}
+
+// replace retracts those of a resolver's signals that it no longer hears beside a newcomer, and adds what it does.
+func (m *signalMatcher) replace(id string, signals, heard facts.Set, newcomer string) {
+	had, kept := m.from.world.SignalRows(signals), m.from.world.SignalRows(heard)
+	for _, cells := range had {
+		row := signalRow(id, &cells, inventory.Origin{}) // A row of no file is a retraction.
+		if !slices.Contains(kept, cells) && m.readerOf(id).canRetract(id, &row) {
+			m.copies = append(m.copies, row)
+		}
+	}
+	if !slices.Equal(had, kept) {
+		m.add(id, heard, m.newcomers[newcomer].Origin)
+	}
 }
 
 // reweighSignals takes from a resolver's shared signals the keys that its other facts no longer show it to have had.

@@ -102,12 +102,15 @@ func TestALateAddressLeavesItsPrefixNoKey(t *testing.T) {
 	const first, row = "id,updates\n" + network + ",package", "|id,software\n192.0.2.8,bind"
 	signal := "|" + signalFrom(8, "K1 K2", 50)
 	same(t, false, trustsK2(after(t, first+row+signal), network))
-	var wrong error
-	kept := errors.New("the prefix keeps another resolver's key")
-	if trustsK2(after(t, first+signal+row), network) {
-		wrong = kept
+	same(t, true, trustsK2(after(t, first+signal), network))
+	late := after(t, first+signal+row)
+	same(t, []bool{false, true}, []bool{trustsK2(late, network), trustsK2(late, "192.0.2.8")})
+
+	// Only a lack after the hold-down puts the prefix in doubt then.
+	for day, want := range map[int]bool{20: false, 49: true} {
+		r := after(t, "id,software\n"+network+",unbound|"+signalFrom(8, "K1", day)+signal+row)
+		same(t, []any{day, want}, []any{day, drawAll(r)[network].Opaque})
 	}
-	known.Issue(t, wrong, kept)
 }
 
 func planWithATheft() *plan.Plan {

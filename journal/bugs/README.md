@@ -286,6 +286,7 @@ A newer row or look replaced what had been known, and the past was simulated fro
 | [mended-tcp-left-no-past](mended-tcp-left-no-past.md) | TCP that was mended during the captures left no past |
 | [fixed-anchors-got-a-hold-down](fixed-anchors-got-a-hold-down.md) | A prefix with fixed anchors was given a hold-down |
 | [neighbour-cleared-an-imported-lack](neighbour-cleared-an-imported-lack.md) | A neighbour's imported signal cleared a prefix |
+| [prefix-kept-a-late-rows-key](prefix-kept-a-late-rows-key.md) | A prefix kept the key of an address that got its row later |
 | [new-population-erased-facts](new-population-erased-facts.md) | A new population erased the facts of updates |
 | [new-state-hid-a-repair](new-state-hid-a-repair.md) | A state from after the switch hid a repair |
 | [older-look-erased-a-failure](older-look-erased-a-failure.md) | An older signal erased a dated row's failure |
