@@ -36,7 +36,6 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 **The gate**
 
 - A replica still reads all rows once for each state if a saved jump is of a cache, or if resolvers that lost users once had more than the margin. The reviewer keeps its forecast only in memory.
-- A host whose `updates` is given in `--owners` counts as seen on its row's date, [however stale its state or fast its clock](bugs/copy-was-dated-too-late.md).
 - A row's `source` and `stated` are taken on trust. An earlier release's "newer observations" may hide a stated `anchor_form`.
 - Without a cluster, each command decodes the record twice. That took 0.45 s after 210 days of three imports a day.
 - The objections `Unassumed`, `PromisedInstalls` and `DroppedInDoubt` may be implied by "not routine". That is not proved, so they stay.

@@ -30,6 +30,8 @@ type hostRow struct {
 	otherTags []uint16
 	// ifLate is the note for a state that would be stuck, had it been copied at the latest moment possible.
 	ifLate string
+	// earlier is another date of which its state may speak, if there is one.
+	earlier string
 	// mayHaveState is set if its files do not show whether it keeps one.
 	mayHaveState bool
 	// guessedImage is set if its files do not show all its anchors.
@@ -42,11 +44,22 @@ type hostRow struct {
 	next string
 }
 
-// opaque says that the files leave open how it updates, unless the user has said so.
+// opaque says that the files leave open how it updates, unless the user has said so. That word does not date a state.
 func (row *hostRow) opaque(reason string, candidates []string) {
-	if row.given["updates"] != "" {
-		row.notes = append(row.notes, "taken as you set it, although "+reason)
-		return
+	if rest, isList := strings.CutPrefix(row.given["candidates"], "["); isList && row.earlier != "" {
+		row.given["candidates"] = "[{updates: automatic, observed_at: " + row.earlier + "}, " + rest
+	}
+	if said := row.given["updates"]; said != "" {
+		if row.earlier == "" || strings.EqualFold(said, "opaque") {
+			row.notes = append(row.notes, "taken as you set it, although "+reason)
+			return
+		}
+		way := "{updates: " + strings.ToLower(said)
+		if ways := []string{way + "}", way + ", observed_at: " + row.earlier + "}"}; !slices.Equal(ways, candidates) {
+			candidates = ways
+			row.cells.list(statedColumn, "updates")
+		}
+		delete(row.given, "updates")
 	}
 	row.cells["updates"], row.candidates = "opaque", candidates
 	row.explain(reason)
@@ -168,6 +181,8 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		row.assumeTracking("no state came with it, so it is assumed to follow RFC 5011")
 	case row.ifLate != "" && row.given["updates"] == "":
 		row.assumeTracking(row.ifLate)
+	case row.ifLate == "" && r.State != nil && strings.EqualFold(row.given["updates"], row.cells["updates"]):
+		delete(row.given, "updates") // Its files show as much, so the gate may take it for seen.
 	}
 	im.undateImage(row)
 	im.noteFetched(row)

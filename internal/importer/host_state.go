@@ -101,7 +101,8 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver, doubts 
 	}
 	row.cells["seen_before"] = recordList(append(s.lookAtNewState(row, dated), looks...))
 	if date, why := s.earlierDate(row, written, dated, reason != ""); why != "" {
-		orElse("observed_at: "+input.FormatDate(date), why)
+		row.earlier = input.FormatDate(date)
+		orElse("observed_at: "+row.earlier, why)
 	}
 	switch {
 	case len(untaken) > 0:

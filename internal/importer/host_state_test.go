@@ -430,6 +430,29 @@ func TestAStateThatHasMissedAProbeIsSeenAtItsLastWrite(t *testing.T) {
 	}
 }
 
+// The table says how each host updates. One is stale, one has missed a probe, and one has a fast clock.
+func TestAGivenWayOfUpdatingDatesNoState(t *testing.T) {
+	for _, c := range []struct {
+		written, changed, copied, seenBy float64
+		said, stated                     string
+	}{
+		{20, 10, 50, 20, "automatic", "updates"}, {20, 10, 50, 20, "manual", "updates"},
+		{20, 10, 20.8, 20, "Automatic", "none"}, {20.2, 20.2, 19.5, 19.96, "automatic", "none"},
+		{20, 10, 20.1, 20.1, "automatic", "none"},
+	} {
+		files := unboundCopy(c.written, c.written, 2, 0, c.changed)
+		row := importWith(t, files, nil, given{"updates": c.said}, onDay(c.copied))
+		checkSeenBy(t, row, onDay(c.seenBy))
+		if row["stated"] != c.stated {
+			t.Errorf("%+v: the row states %q", c, row["stated"])
+		}
+	}
+	const ways = "[{updates: automatic}, {updates: automatic, edns: 1400}]"
+	for _, said := range []given{{"candidates": ways}, {"updates": "opaque", "candidates": ways}} {
+		checkSeenBy(t, importWith(t, unboundCopy(20, 20, 2, 0, 10), nil, said, onDay(50)), onDay(20))
+	}
+}
+
 // --observed is rounded down, or is the day in another time zone. The switch is on day 60.
 func TestADateThatIsHoursTooEarlyHidesNoRepair(t *testing.T) {
 	p := rolloverPlan(t)

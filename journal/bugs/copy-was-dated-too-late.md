@@ -19,4 +19,8 @@
 | Dating the row itself at the last write | Its settings would count from then too, and clear up to two days. |
 | A doubt without candidates | A date in another time zone would make a sound host `unknown`. |
 
-The tests are `TestAFastClockCarriesNoCopyIntoTheNextDay` and `TestAStateThatHasMissedAProbeIsSeenAtItsLastWrite`. An `updates` in `--owners` overrules these candidates, like any others.
+The tests are `TestAFastClockCarriesNoCopyIntoTheNextDay` and `TestAStateThatHasMissedAProbeIsSeenAtItsLastWrite`.
+
+**The table dropped that date.** An `updates` or `candidates` in `--owners` replaced all of a row's candidates, so each of the three copies lifted its lag again. The user's word says how a host updates, and not when its state was true. So the row keeps a candidate with the earlier date (`opaque`). If the word overrules a sign that the host is stuck, the row states it, and the update needs a reason.
+
+At first, one missed probe then cost a sound host a reason: the next copy stated `automatic` against the `opaque` that was in effect. So a word that a sound state confirms no longer counts as stated. The test is `TestAGivenWayOfUpdatingDatesNoState`.
