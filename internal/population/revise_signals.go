@@ -264,7 +264,7 @@ func (m *signalMatcher) missedBy(id string) (facts.Set, error) {
 	return own, cmp.Or(err, m.records.err, m.networks.err)
 }
 
-// share leaves a resolver or a prefix only the bad news of its signals, once a newcomer shows that they may be another's.
+// share leaves a resolver or a prefix only the bad news of the signals that a newcomer may have sent.
 func (m *signalMatcher) share(newcomer string) error {
 	ids, err := m.rowsOf(&m.known, newcomer)
 	earlier := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return m.newcomers[id].ID != "" })
