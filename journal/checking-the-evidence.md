@@ -47,6 +47,6 @@ With only 40 hosts, each over the margin, a late update took 4.4 against 0.4. Mo
 
 ## Left
 
-- After an upgrade from 2ef3e40e, 1 of 60,000 fresh histories validates where neither release alone says so. [The earlier ones](bugs/backdated-row-erased-a-history.md) were right or are fixed. In this one, that release had merged an undated image without the new key after a look of day 87. Carried over, a later update's image of day 70 outranks it. No fix was tried.
+- After an upgrade from 2ef3e40e, 1 of 60,000 fresh histories validated where neither release alone says so. [The earlier ones](bugs/backdated-row-erased-a-history.md) were right or are fixed. In this one, that release had merged an undated image without the new key after a look of day 87. Carried over, a later update's image of day 70 outranked it. A history of that shape, written by hand, showed the same and is fixed. The 60,000 were not run again.
 - A Knot that is repaired with both keys [has a sound one's files](bugs/new-state-hid-a-repair.md).
 - In 3 of 12 random records, rows that are added after an update give other counts of assumptions than when they are registered. bc7b93fe has the same three. They were not traced.

@@ -70,7 +70,6 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
-- After an upgrade from 2ef3e40e, [one history in 60,000](checking-the-evidence.md#left) validates where neither release alone says so.
 - An undated update with a blank `software` makes a resolver needlessly `unknown` before the date of its registered row.
 - Two values of one date, before a later one, [can give `fails`](bugs/a-repeat-hid-a-disputed-change.md) where only one of them would. Disputes of several settings are not combined.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.

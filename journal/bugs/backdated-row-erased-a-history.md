@@ -36,3 +36,4 @@ Two of the three have a row that only repeated a setting. That is stored like a 
 | A backdated row of a setting dropped a good look and brought none. An undated lack then stood for the start, and not for a lost key. | Only a row with keys corrects a look. | `TestABackdatedMergedUpdateOfASettingCorrectsNoLook` |
 | A lack that was entered later lay between a look and its doubtful repeat, which then passed for sure. | A new key that is back counts as a repeat. | `TestALackThatIsEnteredLaterMakesNoMergedLookSure` |
 | A possible repeat disputed a change of program. | [A bug of its own](a-repeat-hid-a-disputed-change.md) | |
+| An undated update gave only an image without the new key. The carry-over added the row's state to it, which made it a look, and an older image that was entered later outranked that. | Such an update shows no state. A resolver that follows RFC 5011 may then be `unknown` until its next import. | `TestAMergedImageWithoutADateOutranksAnOlderLook` |

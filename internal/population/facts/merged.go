@@ -319,9 +319,13 @@ func (w *World) updateBetween(before, after *Row) (update Row, explained bool) {
 	w.addLooks(&update.Row, before, is.row)
 	// Format 2 stored a row that only changed a setting like one that also repeated the keys. Good news is not guessed.
 	seen := w.newLook(event{}, is.row[value.Anchors], is.row[value.Learned])
-	if is.source == Operator && changed&(1<<value.Anchors|1<<value.Learned) == 0 && w.hasNewKey(seen.trusted) &&
-		changed&^(looked|value.Provenance|1<<value.Users|1<<value.Owner) != 0 {
+	switch {
+	case is.source != Operator || !w.hasNewKey(seen.trusted):
+	case changed&(1<<value.Anchors|1<<value.Learned) == 0 &&
+		changed&^(looked|value.Provenance|1<<value.Users|1<<value.Owner) != 0:
 		update.Row[value.Anchors], update.Row[value.Learned] = "", ""
+	case changed&looked == 1<<value.Anchors && !w.hasNewKey(w.newLook(event{}, is.row[value.Anchors], "").trusted):
+		update.Row[value.Learned] = "" // Nor does a corrected image show the state again.
 	}
 	return update, !derived
 }

@@ -174,3 +174,15 @@ func TestALackThatIsEnteredLaterMakesNoMergedLookSure(t *testing.T) {
 		t.Errorf("up to second %d, the row may be %q", until, got)
 	}
 }
+
+// The update gave only an image without the new key, and no date. An older look is entered after the carry-over.
+func TestAMergedImageWithoutADateOutranksAnOlderLook(t *testing.T) {
+	w := worldOfTwoKeys()
+	versions := []Merged{{}, seenOn(w, 87, manual), seenOn(w, 87, manual)}
+	versions[1].Row.Row[value.Anchors] = ""
+	versions[1].Row.Row[value.Learned], versions[2].Row.Row[value.Learned] = w.asLearned(3, 0, 0), w.asLearned(3, 0, 0)
+	older := Set{{Field: fieldKeys, Value: w.asAnchors(3), Dates: on(70 * day)}}
+	if got := w.Derive(w.Unmerge(Record{&versions[2].Row, older}, versions)).Row; got[value.Anchors] != w.asAnchors(1) {
+		t.Errorf("the row is %q", got)
+	}
+}
