@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
@@ -111,6 +112,17 @@ func TestALateAddressLeavesItsPrefixNoKey(t *testing.T) {
 		r := after(t, "id,software\n"+network+",unbound|"+signalFrom(8, "K1", day)+signal+row)
 		same(t, []any{day, want}, []any{day, drawAll(r)[network].Opaque})
 	}
+}
+
+func TestALateAddressIsRoutine(t *testing.T) {
+	first := "id,software\n" + network + ",unbound|" + signalFrom(8, "K1 K2", 50)
+	late := after(t, first+"|id,software\n192.0.2.8,bind")
+	var wrong error
+	costly := errors.New("the signal that its prefix gives up passes for a retraction")
+	if len(must.Have(population.Compare(t.Context(), after(t, first), late)).NotRoutine) > 0 {
+		wrong = costly
+	}
+	known.Issue(t, wrong, costly)
 }
 
 func planWithATheft() *plan.Plan {

@@ -17,4 +17,4 @@
 
 **Test.** `TestALateAddressLeavesItsPrefixNoKey`.
 
-**Cost.** The last two rows still depend on the order, on the side of caution. A dated look at the prefix ends that doubt. Rows that were added before this fix are not revisited.
+**Cost.** The last two rows still depend on the order, on the side of caution. A dated look at the prefix ends that doubt. Rows that were added before this fix are not revisited. The gate takes the signals that the prefix gives up for a retraction, so such a late row needs a reason even if all is well (`TestALateAddressIsRoutine`, expected to fail).
