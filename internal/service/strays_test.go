@@ -1,11 +1,13 @@
 package service_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/journaltest"
 	"halvard.example/rollcall/internal/population"
@@ -85,4 +87,23 @@ func TestADeletionFreesAnUploadThatFilledTheDisk(t *testing.T) {
 	if !sparedBy("second") {
 		t.Error("a later upload is not spared")
 	}
+}
+
+func TestADeletionAfterARestartFreesAnUploadThatFilledTheDisk(t *testing.T) {
+	config := service.Config{Store: journaltest.JustStarted(), Compute: servicetest.New().Coordinator()}
+	s := service.NewLocal(config)
+	must.Have(0, rehearseRow(t, s, "first", "a"))
+	inventory := must.Have(population.Parse("b.csv", []byte("id\nb")))
+	must.Have(service.Upload(t.Context(), s, inventory))
+	if err := s.PutBlobs(journaltest.WithoutRoom(t.Context()), [][]byte{[]byte("the rest")}); err == nil {
+		t.Fatal("the disk is not full")
+	}
+	s = service.NewLocal(config)
+	must.Have(s.Delete(t.Context(), service.RunRequest{Run: "first"}))
+	spared := errors.New("the refused upload keeps its room")
+	var wrong error
+	if _, err := s.Blob(t.Context(), string(must.Have(inventory.Manifest.Inventory[0].Hash.MarshalText()))); err == nil {
+		wrong = spared
+	}
+	known.Issue(t, wrong, spared)
 }

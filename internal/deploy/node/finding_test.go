@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -104,4 +106,31 @@ func TestAWorkerFindsAMovedMajorityThroughTheReplicaThatStayed(t *testing.T) {
 		_, err := j.hear(t.Context())
 		return err == nil && slices.Contains(j.directory.Voters(), s.address("replica-1"))
 	})
+}
+
+// Replica-1 has missed the removal of replica-2. It passes no message to Raft until its peers have said who is revoked.
+func TestAReplicaThatMissedARemovalNeedsOnlyOneOfTwoPeers(t *testing.T) {
+	cluster := wiretest.New(t)
+	old, now := layoutOf(1, "1234"), layoutOf(2, "134")
+	warrant := must.Have(old.Warrant(cluster.Identity("root", pki.Admin), replica.Change{Remove: "replica-2"}))
+	settles := func(own config.Layout, peers string) bool {
+		member := &config.Member{Identity: cluster.Identity("replica-1", pki.Replica), Layout: own}
+		j := newPeerCheck(member, func() bool { return true }).jury
+		defer j.dismiss()
+		var heard []testimony
+		for _, name := range config.Names(layoutOf(0, peers).Replicas) {
+			heard = append(heard, j.weigh(testimony{Witness: wire.Witness{Name: name, Members: now.Announcement(warrant)}}))
+		}
+		_, settled, _ := j.settle(heard)
+		return settled
+	}
+	if !settles(now, "4") || !settles(old, "34") {
+		t.Fatal("it waits although it knows of the removal, or hears both peers")
+	}
+	waits := errors.New("two of three voters are up, and one waits for the third")
+	var wrong error
+	if !settles(old, "4") {
+		wrong = waits
+	}
+	known.Issue(t, wrong, waits)
 }

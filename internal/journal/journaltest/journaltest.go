@@ -16,18 +16,25 @@ import (
 )
 
 // New returns an empty journal.
-func New() *journal.Store { return Losing(func([]byte) bool { return false }) }
+func New() *journal.Store { return Losing(losesNone) }
 
 // Losing returns an empty journal that some commands never reach.
-func Losing(loses func(command []byte) bool) *journal.Store { return open(loses, func() {}) }
+func Losing(loses func(command []byte) bool) *journal.Store {
+	return open(loses, func() {}, time.Time{})
+}
 
 // BeforeBlobs returns an empty journal that calls do before it looks for a blob.
-func BeforeBlobs(do func()) *journal.Store { return open(func([]byte) bool { return false }, do) }
+func BeforeBlobs(do func()) *journal.Store { return open(losesNone, do, time.Time{}) }
 
-func open(loses func([]byte) bool, beforeBlob func()) *journal.Store {
+// JustStarted returns an empty journal that dates every blob to now, as a replica does after a restart.
+func JustStarted() *journal.Store { return open(losesNone, func() {}, time.Now()) }
+
+func losesNone([]byte) bool { return false }
+
+func open(loses func([]byte) bool, beforeBlob func(), started time.Time) *journal.Store {
 	ledger := journal.NewLedger()
 	return journal.NewStore(ledger, &memoryLog{
-		ledger: ledger, loses: loses, beforeBlob: beforeBlob,
+		ledger: ledger, loses: loses, beforeBlob: beforeBlob, started: started,
 		changed: make(chan struct{}), blobs: map[[32]byte][]byte{},
 	})
 }
@@ -36,6 +43,7 @@ type memoryLog struct {
 	ledger     *journal.Ledger
 	loses      func(command []byte) bool
 	beforeBlob func()
+	started    time.Time
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -109,7 +117,7 @@ func (m *memoryLog) Vouch(_ context.Context, hashes [][32]byte) (missing [][32]b
 	return slices.DeleteFunc(slices.Clone(hashes), m.HasBlob), nil
 }
 
-func (*memoryLog) Arrival([32]byte) time.Time { return time.Time{} }
+func (m *memoryLog) Arrival([32]byte) time.Time { return m.started }
 
 func (m *memoryLog) Blob(hash [32]byte) ([]byte, error) {
 	m.beforeBlob()

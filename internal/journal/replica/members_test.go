@@ -275,3 +275,12 @@ func TestAnEmptyReplicaCallsThoseInItsClusterFile(t *testing.T) {
 		t.Error("D would never hear that C has moved")
 	}
 }
+
+func TestAReplicaThatMissedARemovalElectsWithOneOther(t *testing.T) {
+	s := grownTo(t, "ABCD")
+	s.remove("A", "B", "ABD")
+	s.run("AD")
+	s.run("CD")
+	s.expectVoters("C", "ACD")
+	s.save("C", "step", "CD")
+}

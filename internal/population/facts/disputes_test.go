@@ -1,10 +1,13 @@
 package facts_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
 )
 
 func TestTwoValuesOfOneDateValidateOnlyIfEachDoes(t *testing.T) {
@@ -39,4 +42,21 @@ func TestTwoValuesOfOneDateValidateOnlyIfEachDoes(t *testing.T) {
 	if differing < 20 {
 		t.Errorf("the value mattered in only %d phases", differing)
 	}
+}
+
+func TestTwoValuesOfOneDateFailOnlyIfEachDoes(t *testing.T) {
+	t.Parallel()
+	const row = "id,updates,observed_at\na,"
+	with := func(rows ...string) string {
+		return verdicts(t, after(t, row+"manual,9d", append(rows, row+"manual,88d")...))
+	}
+	if got := with(row + "automatic,38d"); got != "unknown unknown" {
+		t.Fatalf("with one value it is %s", got)
+	}
+	tooSure := errors.New("it fails, although one of the values leaves that open")
+	var wrong error
+	if strings.Contains(with(row+"automatic,38d", row+"manual,38d"), "fails") {
+		wrong = tooSure
+	}
+	known.Issue(t, wrong, tooSure)
 }
