@@ -4,9 +4,8 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The journal**
 
-- While most replicas restart every few seconds, [a distant journal is seldom up for long enough to save a step](restarts-and-elections.md). `TestSchedules` mostly fails for want of one, and gets it only from [faults that are further apart](schedules-at-a-distance.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
+- [At a distance](restarts-and-elections.md), `TestSchedules` mostly fails for want of a saved step, and gets it only from [faults that are further apart](schedules-at-a-distance.md). An ideal journal would get a few at 80 and 200 ms. Skipping the listening [let founders fork](bugs/vouching-let-founders-fork.md).
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
-- A replica that was paused while one of four was removed makes no majority with just one other. The journal then waits for the third.
 - A replica drops the calls in flight as it takes on a rotated certificate.
 - At 200 ms, with 1% loss and a slow disk, a failover can still take over 3 s: after several lost packets, or when [an entry of the lost leader comes a second late](bugs/late-heartbeat-split-the-election.md). `remedy` takes about 12 round trips for each trial, and `amend --update` 33 from a region without a replica.
 - `recurring-tenfold` may pass a budget of 12 GiB. [The account of a play's memory](fitting-somewhere.md) leaves out its shares, and `harmBelow` ignores `--threads`. A phase's records still travel whole.
@@ -29,9 +28,9 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - `twenty-million` in 10 GB peaks within 30 MiB of the guard.
 - `random-71007` at 2% took twice as long as in 2c2f673d to reach day 103, in [one run](cost-of-the-play.md). Three threads did not repeat that. `expired-copies` takes 1.4 times as long, since each resolver lists the expiries for itself.
 - The check of luck makes an update of one row [cost about three times what it did](asking-again.md). Its rolls could be revised for the changed rows.
-- [The conductor](conductors-time.md) builds one site's blocks on one thread. With a worker lost every 1.2 s on a crowded host, 2 million resolvers did not finish in a minute.
+- [The conductor](conductors-time.md) builds one site's blocks on one thread.
 - [A resolver's life](instructions-of-a-life.md#what-is-left) is still simulated for the census, the cast and the verdicts.
-- [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower. So is one whose site was [short long before the start](overload-in-the-past.md).
+- [Under about 0.65 KB for each resolver that asks the root](wait-of-the-play.md), a play is many times slower.
 
 **The gate**
 
@@ -47,7 +46,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **Verdicts**
 
-- The luck of a few together is [sampled](bugs/a-few-were-lucky-together.md), so a seed may miss it. Alike resolvers that are each over the margin are replayed as one, so their rare failures do not add up. The spreads of own draws and of caches' hours are not added either.
+- Alike resolvers that are each over the margin are [replayed as one](bugs/a-few-were-lucky-together.md), so their rare failures do not add up. The spreads of own draws and of caches' hours are not added either.
 - A rare failure of a large cache gets twice the spread that it needs, since its 16 draws count as four. 150 sound caches and an outage of two minutes need a limit of 5%, where 2% would do. A thin `go` of under 65,536 resolvers can cost seven times what it did before the other draws.
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - A lottery with the most load counts all of a resolver's courses at once, and model 7 has many more. [Some small plays take 15 to 30 times as long](quiet-life.md#wrong-guesses), and a `go` may be needlessly `undecided`.
@@ -71,7 +70,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. 10,500 others did not repeat that.
 - Some updates that 2ef3e40e or d9cac0c3 merged cannot be retracted. The refusal saves nothing. If all such updates of a run changed nothing, its retractions are not guarded.
 - An undated update with a blank `software` makes a resolver needlessly `unknown` before the date of its registered row.
-- Two values of one date, before a later one, [can give `fails`](bugs/a-repeat-hid-a-disputed-change.md) where only one of them would. Disputes of several settings are not combined.
+- [Disputes](bugs/a-repeat-hid-a-disputed-change.md) of several settings are not combined.
 - An older signal makes 8 of 324 dated rows without the new key `unknown` in some phase.
 
 **Files and advice**

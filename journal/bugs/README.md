@@ -760,6 +760,7 @@ After a restart, a restore or a missed change, a member acted on its own old sta
 | [lone-replica-began-again](lone-replica-began-again.md) | A lone replica began an empty journal, and its backup replaced the good one |
 | [lost-marks-let-a-journal-begin-again](lost-marks-let-a-journal-begin-again.md) | A journal began again wherever its mark was missing |
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |
+| [missed-removal-stalls-a-majority](missed-removal-stalls-a-majority.md) | A replica that has missed a removal stalls a majority |
 | [move-after-a-recovery-never-spread](move-after-a-recovery-never-spread.md) | A move after a recovery never spread |
 | [moved-coordinator-was-not-found](moved-coordinator-was-not-found.md) | Nobody found a coordinator that had moved |
 | [moved-replica-called-only-founders](moved-replica-called-only-founders.md) | A moved replica called only the founders |

@@ -21,3 +21,5 @@ A second seed had none either, and one needless `unknown`. The first try failed 
 **Test.** The seeded `TestTwoValuesOfOneDateValidateOnlyIfEachDoes`.
 
 **Cost.** One more derived row and forecast for each disputed value, and none without a dispute.
+
+**Still open.** Before a later date, both values can give `fails` where one alone is `unknown` (`TestTwoValuesOfOneDateFailOnlyIfEachDoes`).

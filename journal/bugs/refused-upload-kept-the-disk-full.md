@@ -12,4 +12,4 @@
 
 **Cost.** That deletion also takes the chunks of a colleague's upload under way, whose command then sends them again.
 
-**Still open.** The chunks still go only with a deletion. If there is no run, rehearse a population without an inventory and delete that. A replica that has restarted since the refusal spares them for ten minutes.
+**Still open.** The chunks still go only with a deletion. If there is no run, rehearse a population without an inventory and delete that. A replica that has restarted since the refusal spares them for ten minutes (`TestADeletionAfterARestartFreesAnUploadThatFilledTheDisk`).

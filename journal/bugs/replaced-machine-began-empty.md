@@ -16,4 +16,4 @@ Found by: a test of the operator's tools, on real processes.
 
 **Cost.** The very first start of a lone replica under `serve` takes 2.5 s longer. A worker that reaches no replica at all tries one every second, where it used to slow down to 8 s.
 
-**Still open.** If no member that remembers is in touch during those 2.5 s, the replacement's files, command and messages are those of a first start (`nobody-in-touch-remembers` in `test/known`). Images of founders that no later replica reaches, or whose program is older than 2c2f673d and heeds no call, are the same to each other as on the day of the image (`TestImagesOfFoundersThatHearNoCallBeginNoSecondHistory`). A member of 42831560 says nothing.
+**Still open.** If no member that remembers is in touch during those 2.5 s, the replacement's files, command and messages are those of a first start (`nobody-in-touch-remembers` in `test/known`). A lone replica also founded one when its only witness was a worker 0.6 s away, or a coordinator a second away that started just after it. Images of founders that no later replica reaches, or whose program is older than 2c2f673d and heeds no call, are the same to each other as on the day of the image (`TestImagesOfFoundersThatHearNoCallBeginNoSecondHistory`). A member of 42831560 says nothing.
