@@ -33,4 +33,4 @@ I read each use of the World's lists in `root` and `resolver`, and those of the 
 | `FirstKeyChange`, `heldSince` and `thawed` | Any later value gives the same. |
 | The twin drops an outage that covers a later phase | It then differs only while the resolver is offline, and has no failure to explain. |
 
-Of 250 fresh inputs of the two tests of the future, one then had two results under one key, as it had before. It is not the World's. A cache's later look has more readings under a short TTL, and each multiplies its clients' behaviours. Over 255, one that fails stands for many, in all phases: three tiers down there were 97 under one TTL and 195 under the other. Only causes and risks of `unknown` resolvers differed there, and the stand-in errs to the safe side. The cure is to count every reading that a look *could* have, which puts more clients over the cap. I did not build that, and `TestTheNumberOfLaterReadingsReachesNoPhase` is expected to fail.
+Of 250 fresh inputs of the two tests of the future, one then had two results under one key, as it had before. It is not the World's. [The readings of later looks filled the cap on behaviours](bugs/later-readings-filled-the-cap.md).

@@ -333,6 +333,7 @@ A phase depended on its future, or forgot what came before a step or the plan's 
 | [later-lapse-decided-an-unplayed-failure](later-lapse-decided-an-unplayed-failure.md) | A later lapse decided whether a failure was sure |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
 | [later-start-hid-overload](later-start-hid-overload.md) | A later start hid overload |
+| [later-readings-filled-the-cap](later-readings-filled-the-cap.md) | The readings of later looks put earlier phases in doubt |
 | [later-ttl-hid-a-frozen-site](later-ttl-hid-a-frozen-site.md) | A later TTL hid a frozen site |
 | [later-zone-key-reached-a-cache](later-zone-key-reached-a-cache.md) | A later zone key reached a cache's offers |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |

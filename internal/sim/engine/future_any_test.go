@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
@@ -82,19 +84,36 @@ func withRows(t *testing.T, p *plan.Plan, pop *population.Population, rows strin
 	return next
 }
 
-// Under a longer TTL a later look gives a cache fewer readings. Their number decides whether one behaviour of each
-// client stands for many, in earlier phases too.
+// Under a longer TTL a later look has fewer readings, which may bring a resolver below population.MaxBehaviours.
 func TestTheNumberOfLaterReadingsReachesNoPhase(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
-	const seed = 9910018
-	p, pop := generators[seed%len(generators)](seed).Load(t)
-	short := outcomeOf(t, p, pop, seed)
-	long := short.under(t, withFuture(p, pop, "a step raises the TTL", p.Steps[0].At))
-	var wrong error
-	expected := errors.New("one key has two results")
-	if short.job.PhaseKey(0) == long.job.PhaseKey(0) && short.phases[0].Digest != long.phases[0].Digest {
-		wrong = expected
+	for _, seed := range []uint64{9910018, 9910613, 9910622} {
+		p, pop := generators[seed%uint64(len(generators))](seed).Load(t)
+		short := outcomeOf(t, p, pop, seed)
+		long := short.compareWith(t, withFuture(p, pop, "a step raises the TTL", p.Steps[0].At), "a step raises the TTL")
+		if short.job.PhaseKey(0) != long.job.PhaseKey(0) {
+			t.Errorf("seed %d: the baseline would be computed again", seed)
+		}
 	}
-	known.Issue(t, wrong, expected)
+}
+
+func TestNoLaterDateInARowLetsALaterTTLReachAPhase(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"four caches": 9921259, "a reading from before its look": 9921821, "a site's need": 9930127,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, pop := generators[seed%uint64(len(generators))](seed).Load(t)
+			short := outcomeOf(t, p, pop, seed)
+			long := short.under(t, withFuture(p, pop, "a step raises the TTL", p.Steps[0].At))
+			var wrong error
+			expected := errors.New("one key has two results")
+			if short.job.PhaseKey(0) == long.job.PhaseKey(0) && !cmp.Equal(short.phases[0], long.phases[0]) {
+				wrong = expected
+			}
+			known.Issue(t, wrong, expected)
+		})
+	}
 }
