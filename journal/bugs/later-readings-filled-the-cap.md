@@ -19,7 +19,7 @@ Found by: the random tests of the future, on fresh seeds. Partly fixed.
 
 **Still open.**
 
-- Three of the six have clients of three or four caches. These pass 4,080 behaviours while they are being multiplied, and one then stands for all forecasts, as before.
+- Three of the six have clients of three or four caches. These pass 4,080 behaviours while they are being multiplied, and one then stands for all forecasts. Two of the three had one result before the fix, since both plans were over 255.
 - Two have a reading that begins before the step, and exists under one TTL only. That needs no cap.
 - In one, a resolver has 32 own behaviours under one TTL and 64 under the other. I suspect `riskyFrom`, which reads later sets.
 - Of 300 fresh inputs of the two random tests, seed 9930127 has two values of a site's `needed`, the same two as before the fix. I did not trace it.
