@@ -1,6 +1,8 @@
 package population
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/inventory"
 )
@@ -38,6 +40,10 @@ func (c *recordReader) record(id string) facts.Record {
 func (c *recordReader) canRetract(id string, r *inventory.Row) bool {
 	given := facts.Row{Partial: true}
 	r.Fill(&given)
-	_, refusal := c.roster.world.Retract(c.record(id), &given)
+	record := c.record(id)
+	if given.Sender != "" { // The other senders' facts decide nothing, and may be many.
+		record.Facts = slices.Concat(record.Facts.From(""), record.Facts.From(given.Sender))
+	}
+	_, refusal := c.roster.world.Retract(record, &given)
 	return refusal == nil
 }

@@ -199,6 +199,8 @@ func (m *signalMatcher) handOut(r *inventory.Row) error {
 	for _, id := range ids {
 		isOwn := isOne || sender.label != "" && NameOf(id) == sender
 		switch {
+		case id == r.ID && isOwn && m.retracts(r): // It may also have got them from its prefix.
+			m.copy(r, id, signals)
 		case id == r.ID && (isOwn || m.retracts(r) && m.records.canRetract(id, r)):
 		case isOwn:
 			m.copy(r, id, signals)
@@ -295,8 +297,10 @@ func (m *signalMatcher) replace(id string, signals, heard facts.Set, newcomer st
 			m.copies = append(m.copies, row)
 		}
 	}
-	if !slices.Equal(had, kept) {
-		m.add(id, heard, m.newcomers[newcomer].Origin)
+	for _, cells := range kept {
+		if !slices.Contains(had, cells) { // A second row would outlive the retraction of the first.
+			m.copies = append(m.copies, signalRow(id, &cells, m.newcomers[newcomer].Origin))
+		}
 	}
 }
 

@@ -115,14 +115,29 @@ func TestALateAddressLeavesItsPrefixNoKey(t *testing.T) {
 }
 
 func TestALateAddressIsRoutine(t *testing.T) {
-	first := "id,software\n" + network + ",unbound|" + signalFrom(8, "K1 K2", 50)
-	late := after(t, first+"|id,software\n192.0.2.8,bind")
-	var wrong error
-	costly := errors.New("the signal that its prefix gives up passes for a retraction")
-	if len(must.Have(population.Compare(t.Context(), after(t, first), late)).NotRoutine) > 0 {
-		wrong = costly
+	const row = "|id,software\n192.0.2.8,bind"
+	lack, sound := signalFrom(8, "K1", 49), signalFrom(8, "K1 K2", 50)
+	first := "id,software\n" + network + ",unbound|" + lack + "|" + sound + "|" + signalFrom(8, "K1 K2", 51)
+	for _, c := range []struct {
+		earlier, more string
+		want          bool
+	}{
+		{first, row, true},
+		{first, "|-" + sound, false},
+		{first, "|-" + lack, false},
+		{first, row + "|-" + lack, false},
+		{first + row, "|-" + lack, false},
+	} {
+		d := must.Have(population.Compare(t.Context(), after(t, c.earlier), after(t, c.earlier+c.more)))
+		same(t, []any{c.more, c.want}, []any{c.more, len(d.NotRoutine) == 0})
 	}
-	known.Issue(t, wrong, costly)
+}
+
+func TestARetractionFindsTheSignalsOfALateAddress(t *testing.T) {
+	const first, row = "id,software\n" + network + ",unbound", "|id,updates,anchors\n192.0.2.8,manual,K1"
+	lack, sound := signalFrom(8, "K1", 60), signalFrom(8, "K1 K2", 60)
+	same(t, false, drawAll(after(t, first+"|"+lack+row+"|-"+lack))[network].Opaque)
+	same(t, false, trustsK2(after(t, first+"|"+sound+row+"|"+sound+"|-"+sound), "192.0.2.8"))
 }
 
 func planWithATheft() *plan.Plan {

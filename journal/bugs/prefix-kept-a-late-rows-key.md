@@ -17,4 +17,10 @@
 
 **Test.** `TestALateAddressLeavesItsPrefixNoKey`.
 
-**Cost.** The last two rows still depend on the order, on the side of caution. A dated look at the prefix ends that doubt. Rows that were added before this fix are not revisited. The gate takes the signals that the prefix gives up for a retraction, so such a late row needs a reason even if all is well (`TestALateAddressIsRoutine`, expected to fail).
+**Cost.** The last two rows still depend on the order, on the side of caution. A dated look at the prefix ends that doubt. Rows that were added before this fix are not revisited. An update that gives rows to 8,000 addresses with 60 days of signals in 40 prefixes takes 18 processor seconds, against 2.
+
+**What testers of the fix found.**
+
+- The gate took the signals that the prefix gives up for a retraction, so a healthy new row needed a reason. They are now routine where the prefix gains a note that they were sent, which no retraction leaves (`TestALateAddressIsRoutine`).
+- A kept lack was stored a second time, and a retraction took only one. And a log that was sent before and after the row left that row a key when it was retracted, as it had before this fix (`TestARetractionFindsTheSignalsOfALateAddress`).
+- Each retracted day copied all senders' facts, and that update took over 40 s. The check now copies one sender's.

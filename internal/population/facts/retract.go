@@ -262,6 +262,9 @@ func (s Set) without(f *Fact, n RowNumber) Set {
 
 // restamp takes from undated facts any date that they had only from a retracted one.
 func (w *World) restamp(r Record) {
+	if !slices.ContainsFunc(r.Facts, func(f Fact) bool { return f.isUndated() }) {
+		return
+	}
 	latest := noDate
 	for _, f := range w.standing(nil, r) {
 		if !f.isUndated() {

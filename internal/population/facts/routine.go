@@ -36,6 +36,7 @@ var sortings = sync.Pool{New: func() any { return new(sorting) }}
 func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 	room := sortings.Get().(*sorting)
 	defer sortings.Put(room)
+	was.Facts = was.Facts.withoutHandedOver(is.Facts)
 	before, after := w.standing(room.before[:0], was), w.standing(room.after[:0], is)
 	room.before, room.after = before, after
 	replaced := was.Registered != nil && is.Registered != nil && *was.Registered != *is.Registered
@@ -79,6 +80,27 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 		}
 	}
 	return fields
+}
+
+// withoutHandedOver leaves out the signals that a prefix has since given up to their senders' new rows. Unlike a
+// retraction, that leaves it a note that they were sent.
+func (s Set) withoutHandedOver(later Set) Set {
+	if !s.hasSenders() {
+		return s
+	}
+	notes := func(all Set, sender string) Set {
+		return slices.DeleteFunc(slices.Clone(all.From(sender)), func(f Fact) bool {
+			return f.Field != fieldGroup || f.Retracted
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(s), func(f Fact) bool {
+		if f.Sender == "" || !f.isSignal() || f.Retracted {
+			return false
+		}
+		had, has := notes(s, f.Sender), notes(later, f.Sender)
+		isNew := func(note Fact) bool { return new(note).beyond(had) && !note.beyond(has) }
+		return !slices.ContainsFunc(Set{f}.WithoutKeys(), func(note Fact) bool { return !isNew(note) })
+	})
 }
 
 // bit returns the field that a fact gives a value for, or nothing for a label and for a fact about the row.
