@@ -87,8 +87,12 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []inventor
 	given.Partial = !v.adding
 	for _, r := range rows {
 		r.Fill(given)
-		// Its date would pass for a look at the keys. Earlier releases took it so, and a retraction must find that.
-		if r.LeftBlank && given.Partial && (!v.retracts(&r) || !world.HasRow(record, given)) {
+		if r.LeftBlank && given.Partial { // Its date would pass for a look at the keys.
+			if v.retracts(&r) && world.HasRow(record, given) { // Earlier releases took it so.
+				return fault.BadInputf("%s has a look of that date, which may be this row's or another's",
+					input.Quote(r.ID)).At(v.files[r.File], int(r.Line)).
+					WithFix("leave the row out, or retract the look with only the columns id and observed_at")
+			}
 			given.Row[value.ObservedAt] = ""
 		}
 		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {

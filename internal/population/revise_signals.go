@@ -66,6 +66,9 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 	if !hasSignals && len(newcomers) == 0 {
 		return nil
 	}
+	if err := v.checkRetractedSenders(newcomers); err != nil {
+		return err
+	}
 	m, err := v.matcher(ctx, newcomers)
 	if err != nil || m.isEmpty() && !slices.ContainsFunc(v.news, isRespelt) {
 		return err
@@ -88,6 +91,21 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 		slices.SortStableFunc(v.news, inventory.Compare)
 	}
 	return cmp.Or(m.records.err, m.networks.err)
+}
+
+// checkRetractedSenders refuses a new row beside the retraction of its source's signals, since it would get copies.
+func (v *reviser) checkRetractedSenders(newcomers map[string]inventory.Row) error {
+	sources := map[string]bool{}
+	for id := range newcomers {
+		sources[PlainID(id)] = true
+	}
+	for i := range v.news {
+		if r := &v.news[i]; v.retracts(r) && r.HasDatedSignal() && sources[PlainID(r.ID)] {
+			return fault.BadInputf("%s gets a new row while its signal is retracted", input.Quote(r.ID)).
+				At(v.files[r.File], int(r.Line)).WithFix("retract first, and add the row with another command")
+		}
+	}
+	return nil
 }
 
 // firstWithKeys returns a copy that cannot be left out.

@@ -140,6 +140,17 @@ func TestARetractionFindsTheSignalsOfALateAddress(t *testing.T) {
 	same(t, false, trustsK2(after(t, first+"|"+sound+row+"|"+sound+"|-"+sound), "192.0.2.8"))
 }
 
+func TestNoLateAddressGetsASignalThatIsBeingRetracted(t *testing.T) {
+	signal := signalFrom(8, "K1 K2", 60)
+	_, _, err := after(t, "id,software\n"+network+",unbound|"+signal).Revise(t.Context(), population.Revision{
+		Retract: []population.Source{{Name: "log.csv", Data: []byte(signal)}},
+		Update:  []population.Source{{Name: "host.csv", Data: []byte("id,software\n192.0.2.8,bind")}},
+	})
+	if err == nil || !strings.Contains(err.Error(), "gets a new row while its signal is retracted") {
+		t.Error("it was not refused:", err)
+	}
+}
+
 func planWithATheft() *plan.Plan {
 	return must.Have(plan.Parse("plan.yaml", []byte(strings.Replace(planText, "publish: [K2]}",
 		"publish: [K2]}, {id: switch, at: 50d, sign: [K2], compromise: [K1]}, {id: revoke, at: 60d, revoke: [K1]}", 1))))

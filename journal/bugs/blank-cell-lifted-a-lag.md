@@ -8,8 +8,8 @@
 
 **Fix.** Only a look that gives keys is news for a lag. And in a file with columns for other fields and none for keys, an update's date alone is no look. Refusing such rows would have broken the files that use them to repeat a look.
 
-**Two mistakes in that fix,** found on the real program. In JSON Lines, one line's members counted as columns of all, so a date that repeated a lack was dropped and the gate opened. Each row now goes by its own. And a retraction lost its date too, so it left the look that the last release had made of the same row. It keeps the date if the record has that very row.
+**Two mistakes in that fix,** found on the real program. In JSON Lines, one line's members counted as columns of all, so a date that repeated a lack was dropped and the gate opened. Each row now goes by its own. And a retraction lost its date too, so it left the look that the last release had made of the same row. It then kept the date if the record had that very row, and so took another file's look of that day, which gave a false `validates`. Nothing stored tells the two apart, so such a retraction is now refused.
 
-**Tests.** `TestADateWithoutKeysLiftsNoLag`, `TestABlankCellOfADatedCountIsNoLook`, `TestAnotherLinesMembersSilenceNoDate`, `TestABlankRowRetractsTheLookThatItOnceGave`.
+**Tests.** `TestADateWithoutKeysLiftsNoLag`, `TestABlankCellOfADatedCountIsNoLook`, `TestAnotherLinesMembersSilenceNoDate`, `TestRetractingABlankRowTakesNoLook`.
 
 **Cost.** A comparison reads the facts of each lacking resolver that has been observed since. It keeps their chunk open meanwhile.

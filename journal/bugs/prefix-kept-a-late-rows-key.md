@@ -23,4 +23,5 @@
 
 - The gate took the signals that the prefix gives up for a retraction, so a healthy new row needed a reason. They are now routine where the prefix gains a note that they were sent, which no retraction leaves (`TestALateAddressIsRoutine`).
 - A kept lack was stored a second time, and a retraction took only one. And a log that was sent before and after the row left that row a key when it was retracted, as it had before this fix (`TestARetractionFindsTheSignalsOfALateAddress`).
+- One command that retracted a signal and gave its address a row handed that row the signal, and the retraction passed for routine. The copies are made from the records as they were before the command, so it is now refused (`TestNoLateAddressGetsASignalThatIsBeingRetracted`).
 - Each retracted day copied all senders' facts, and that update took over 40 s. The check now copies one sender's.

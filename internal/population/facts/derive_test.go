@@ -261,13 +261,17 @@ func TestAnotherLinesMembersSilenceNoDate(t *testing.T) {
 	}
 }
 
-// The last release kept a blank row as a date alone.
-func TestABlankRowRetractsTheLookThatItOnceGave(t *testing.T) {
+// The last release kept a blank row as a date alone, which nothing tells from another file's.
+func TestRetractingABlankRowTakesNoLook(t *testing.T) {
 	t.Parallel()
 	const registered, blank = "id,software,users\na,unbound,7", "id,users,observed_at\na,,60d"
-	const seen = "id,learned,observed_at\na,K1,60d"
+	const seen, dated = "id,learned,observed_at\na,K1,60d", "id,observed_at\na,60d"
+	_, _, err := bind(after(t, registered, dated, blank)).Revise(t.Context(), populationtest.Revision("-"+blank))
+	if err == nil || !strings.Contains(err.Error(), "this row's or another's") {
+		t.Errorf("beside a date alone: %v", err)
+	}
 	for _, c := range []struct{ saved, left []string }{
-		{[]string{"id,observed_at\na,60d"}, nil}, {[]string{blank}, nil}, {[]string{seen, blank}, []string{seen}},
+		{[]string{dated, "-" + dated}, nil}, {[]string{blank}, nil}, {[]string{seen, blank}, []string{seen}},
 	} {
 		got := written(t, after(t, registered, append(c.saved, "-"+blank, "-"+blank)...))
 		if want := written(t, after(t, registered, c.left...)); got != want {
