@@ -14,7 +14,6 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements did not repeat that.
 - A cluster that was never restored accepts another cluster's backup. Disk quotas are not seen. On a cluster, a dry run's branch shuts the last release out.
 - Records of 1 to 2 KB can [eat the reserve](bugs/scattered-pages-counted-as-room.md) of a file whose free pages are scattered.
-- After a recovery that lost nothing, `backup --force` once refused for a study that had only been replaced. An emptied replica exits 4 on a disk without a free byte.
 - Under faults, deleting a missing run exits 3 and not 2. `cluster recover` exits 1 on a damaged survivor. `backup --data` fails while `up` runs without `authority/`. A revoked worker once ran on for 35 s after a recovery.
 
 **The scheduler**

@@ -2,10 +2,12 @@ package journal_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
@@ -63,4 +65,35 @@ func TestAStudyGivesWayOnlyToALaterOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The last write before the backup has no request id, like those of a coordinator.
+func TestAReplacedStudyGivesWayAfterARecovery(t *testing.T) {
+	apply := func(l *journal.Ledger, c journal.Command) journal.Run {
+		c.Run = "trial"
+		outcome := l.Apply(must.Have(c.Encode())).(journal.Outcome)
+		return must.Have(outcome.Run, outcome.Err)
+	}
+	keep := func(l *journal.Ledger, requestID, result string) {
+		study := must.Have(journal.NewKeepStudy("remedy", must.Have(l.Run("trial")).Position(), []byte(result)))
+		apply(l, journal.Command{RequestID: requestID, KeepStudy: study})
+	}
+	backup, grown := journal.NewLedger(), journal.NewLedger()
+	for _, l := range []*journal.Ledger{backup, grown} {
+		o := outline(journal.Inputs{Plan: "publish", Model: "1"})
+		apply(l, journal.Command{RequestID: "first", Register: &journal.Register{Outline: o}})
+		keep(l, "second", "1")
+		keep(l, "", "2")
+	}
+	keep(grown, "third", "3")
+	if err := grown.Continues(backup); err != nil {
+		t.Fatal("before the recovery:", err)
+	}
+	grown.Apply(must.Have(journal.Command{Recover: true}.Encode()))
+	refused := errors.New("the journal has only grown, but may not replace its backup")
+	var wrong error
+	if err := grown.Continues(backup); err != nil {
+		wrong = fmt.Errorf("%w: %w", refused, err)
+	}
+	known.Issue(t, wrong, refused)
 }

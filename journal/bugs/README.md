@@ -116,6 +116,7 @@ A list said which cases need care, and whatever it forgot passed as harmless. Th
 | [policy-zone-hid-the-roots-keys](policy-zone-hid-the-roots-keys.md) | A policy zone hid the root's keys |
 | [private-root-was-opaque](private-root-was-opaque.md) | No host of a private root could be imported |
 | [programs-default-was-a-change](programs-default-was-a-change.md) | A program's own default counted as a change when it was spelled out |
+| [recovery-refuses-a-grown-backup](recovery-refuses-a-grown-backup.md) | After a recovery, a journal that has only grown may not replace its backup |
 | [restart-would-bring-a-stolen-key-back](restart-would-bring-a-stolen-key-back.md) | A restart would bring a stolen key back, and nobody was exposed |
 | [review-let-amendments-lift-findings](review-let-amendments-lift-findings.md) | The gate's review let amendments lift saved findings |
 | [rotation-shut-out-local-console](rotation-shut-out-local-console.md) | A rotation shut out a local folder's console |
@@ -683,6 +684,7 @@ A page, a message or a piece of advice claimed more than its result showed, or l
 | [saved-write-said-nothing-was-saved](saved-write-said-nothing-was-saved.md) | A command that had saved its write exited 2 |
 | [saved-writes-were-denied](saved-writes-were-denied.md) | Four answers denied a write that was saved |
 | [small-faults-of-the-forms](small-faults-of-the-forms.md) | Small faults of the console's forms |
+| [stopped-sensitivity-has-no-result](stopped-sensitivity-has-no-result.md) | A `sensitivity` that is stopped early has no result |
 | [stories-told-of-unplayed-time](stories-told-of-unplayed-time.md) | Stories, exports and pages told of time that was not played |
 | [studies-hide-what-go-rests-on](studies-hide-what-go-rests-on.md) | `sweep`, `remedy` and the Go API gave a `go` without its promises and assumptions |
 | [studies-keep-quiet](studies-keep-quiet.md) | `remedy` and `size` left out what their answers rest on |
@@ -922,6 +924,7 @@ The code took for granted that a file is sound, that there is room, or that its 
 | [damaged-minority-blocked-a-backup](damaged-minority-blocked-a-backup.md) | One damaged replica of three kept a read-only folder from being backed up |
 | [damaged-root-passed-for-empty](damaged-root-passed-for-empty.md) | A running replica whose root page was damaged took its file for empty |
 | [damaged-tree-ends-process](damaged-tree-ends-process.md) | Opening a damaged replica file could end in a panic, or never end |
+| [emptied-replica-ends-on-a-full-disk](emptied-replica-ends-on-a-full-disk.md) | An emptied replica ends on a full disk |
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [follower-without-room-took-no-checkpoint](follower-without-room-took-no-checkpoint.md) | A follower without room took no checkpoint, however small |

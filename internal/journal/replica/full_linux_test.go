@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/base/volume"
@@ -78,6 +79,21 @@ func TestAReplicaResumesWhenItsFileSystemHasRoomAgain(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.expect(0, want)
+}
+
+func TestAnEmptiedReplicaStartsOnAFullFileSystem(t *testing.T) {
+	dir, fill := smallDisk(t)
+	c := newCluster(t, "full", 3)
+	c.members[0].dir = dir
+	check(t, os.WriteFile(filepath.Join(dir, "other"), []byte{0}, 0o600)) // The ballast alone would just fit.
+	empty := fill()
+	node, err := replica.Start(c.config(0))
+	if err == nil {
+		check(t, node.Close())
+	}
+	known.Issue(t, err, disk.ErrFull)
+	empty()
+	c.start(0)
 }
 
 func TestADeletionMakesRoomInAFullJournal(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
@@ -318,6 +319,22 @@ func TestAStoppedStudyShowsWhatItHasFinished(t *testing.T) {
 	if first := got.Effects[0]; first.Name != "groups.router.installs.share" || first.Turn == nil || got.Chance == 0 {
 		t.Errorf("the first effect is %+v, and chance is %d users", first, got.Chance)
 	}
+}
+
+func TestAStudyThatIsStoppedEarlyHasAResult(t *testing.T) {
+	scratch, run := start(t, limited, fleet)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	scratch.Threads = 1
+	scratch.Progress = func(float64, string) { stop() }
+	got, err := Find(ctx, scratch, run, usual)
+	if err == nil {
+		t.Fatal("it was not stopped")
+	}
+	if got != nil && got.Stopped {
+		err = nil
+	}
+	known.Issue(t, err, context.Canceled)
 }
 
 func TestNoAssumptionThatMayTurnTheDecisionIsMinor(t *testing.T) {
