@@ -133,6 +133,21 @@ func TestALateAddressIsRoutine(t *testing.T) {
 	}
 }
 
+func TestANeighboursSignalMakesNoRetractionRoutine(t *testing.T) {
+	isRoutine := func(neighboursDay int) bool {
+		lack := signalFrom(8, "K1", 60)
+		earlier := "id,software\n" + network + ",unbound|" + signalFrom(9, "K1", neighboursDay) + "|" + lack
+		return len(must.Have(population.Compare(t.Context(), after(t, earlier), after(t, earlier+"|-"+lack))).NotRoutine) == 0
+	}
+	same(t, false, isRoutine(61))
+	expected := errors.New("the retraction passes for routine")
+	var wrong error
+	if isRoutine(60) {
+		wrong = expected
+	}
+	known.Issue(t, wrong, expected)
+}
+
 func TestARetractionFindsTheSignalsOfALateAddress(t *testing.T) {
 	const first, row = "id,software\n" + network + ",unbound", "|id,updates,anchors\n192.0.2.8,manual,K1"
 	lack, sound := signalFrom(8, "K1", 60), signalFrom(8, "K1 K2", 60)

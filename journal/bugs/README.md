@@ -614,6 +614,7 @@ Another order of amendments, or news that proved nothing, lifted an objection or
 | [namings-lifted-a-lag](namings-lifted-a-lag.md) | Wrong names of tags lifted a saved lag |
 | [neighbour-hides-lack](neighbour-hides-lack.md) | A sound signal hides a lack of the same day |
 | [neighbour-lifts-lag-next-day](neighbour-lifts-lag-next-day.md) | A neighbour's signal ends a lack on the next day |
+| [neighbour-makes-a-retraction-routine](neighbour-makes-a-retraction-routine.md) | A neighbour's signal makes a retraction routine |
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [a-lag-used-the-room-for-chance](a-lag-used-the-room-for-chance.md) | A lag used up the room that a `go` needs for chance |
 | [the-first-seed-excused-a-lack](the-first-seed-excused-a-lack.md) | The first seed excused a lack on all |
