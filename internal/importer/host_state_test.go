@@ -453,6 +453,30 @@ func TestAGivenWayOfUpdatingDatesNoState(t *testing.T) {
 	}
 }
 
+func TestAStaleStateIsRoutineUnderAnUnchangedTable(t *testing.T) {
+	p := rolloverPlan(t)
+	copyOf := func(written, copied float64) string {
+		return csvOf(importWith(t, unboundCopy(written, written, 2, 0, 10), nil, given{"updates": "automatic"}, onDay(copied)))
+	}
+	bind := func(pop *population.Population) *population.Roster {
+		return must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Roster()
+	}
+	first := copyOf(20, 20.1)
+	isRoutine := func(update string) bool {
+		was, is := bind(updated(t, p, first, first)), bind(updated(t, p, first, update))
+		return len(must.Have(population.Compare(t.Context(), was, is)).NotRoutine) == 0
+	}
+	if !isRoutine(copyOf(50, 50.1)) {
+		t.Error("a fresh state is not routine")
+	}
+	expected := errors.New("a stale state is not routine")
+	var wrong error
+	if !isRoutine(copyOf(47, 50.1)) {
+		wrong = expected
+	}
+	known.Issue(t, wrong, expected)
+}
+
 // --observed is rounded down, or is the day in another time zone. The switch is on day 60.
 func TestADateThatIsHoursTooEarlyHidesNoRepair(t *testing.T) {
 	p := rolloverPlan(t)

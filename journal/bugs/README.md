@@ -617,6 +617,7 @@ Another order of amendments, or news that proved nothing, lifted an objection or
 | [neighbour-makes-a-retraction-routine](neighbour-makes-a-retraction-routine.md) | A neighbour's signal makes a retraction routine |
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [a-lag-used-the-room-for-chance](a-lag-used-the-room-for-chance.md) | A lag used up the room that a `go` needs for chance |
+| [stale-state-needs-a-reason](stale-state-needs-a-reason.md) | A stale state needs a reason if the table of owners gives `updates` |
 | [the-first-seed-excused-a-lack](the-first-seed-excused-a-lack.md) | The first seed excused a lack on all |
 | [newcomers-hid-a-strangers-jump](newcomers-hid-a-strangers-jump.md) | Small newcomers hid a stranger's jump |
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
