@@ -347,6 +347,7 @@ A phase depended on its future, or forgot what came before a step or the plan's 
 | [plans-end-reached-back-through-a-drift](plans-end-reached-back-through-a-drift.md) | The plan's end reached earlier phases through a drifting clock |
 | [rare-outage-stranded-every-knot](rare-outage-stranded-every-knot.md) | A rare outage stranded every Knot |
 | [revoking-the-last-signer-panicked](revoking-the-last-signer-panicked.md) | Revoking the last signer panicked |
+| [most-behaviours-panicked](most-behaviours-panicked.md) | A resolver with the most behaviours panicked |
 | [start-dated-a-missing-key](start-dated-a-missing-key.md) | The plan's start dated a missing key |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |

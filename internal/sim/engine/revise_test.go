@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -304,5 +305,22 @@ func TestARevisionGivesWhatACensusWould(t *testing.T) {
 	}
 	if revised < *revisionCases/4*steps/2 {
 		t.Errorf("only %d censuses were revised", revised)
+	}
+}
+
+// The client r1578 has just as many own behaviours as a resolver may, and one more that stands for its forecasts.
+func TestAResolverWithTheMostBehavioursAndAForecastIsJudged(t *testing.T) {
+	t.Parallel()
+	job := jobToRevise("groups: [{name: fleet, count: 3}]", string(must.Have(os.ReadFile("testdata/most-behaviours.csv"))))
+	shard, most := must.Have(job.Roster().Shard(job.Shards()-1)), 0
+	for i := range shard.Len() {
+		var drawn population.Resolver
+		shard.Draw(i, &drawn)
+		most = max(most, len(drawn.Behaviours))
+	}
+	for _, p := range run(t, job) {
+		if most != population.MaxBehaviours+1 || p.Validates+p.Fails+p.Unknown != 8 {
+			t.Errorf("with %d behaviours, %s has %+v", most, p.Step, p.Counts)
+		}
 	}
 }
