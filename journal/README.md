@@ -150,6 +150,7 @@ Read these ten first:
 | [checks-of-model-6](checks-of-model-6.md) | The large runs that checked model 6 |
 | [reuse-of-model-6](reuse-of-model-6.md) | How far the reuse of reports was checked |
 | [cost-of-model-6](cost-of-model-6.md) | What the fixes since d9cac0c3 cost in time |
+| [checks-of-model-8](checks-of-model-8.md) | The large runs that checked model 8, and their exceptions |
 | [checks-of-model-7](checks-of-model-7.md) | The large runs that checked model 7, and what its fixes cost |
 | [open-leads](open-leads.md) | What is suspected or weak in model 7, and has no test yet |
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |

@@ -85,7 +85,7 @@ None of these has a test yet. Those that have one are the known [wrong answers](
 
 **The size of the source**
 
-It has about 184,000 lines, and should have under 175,000. A search for unreachable functions, unused fields and parameters, repeated statements and copies of library functions found fewer than 50. So the rest must come from giving something up:
+It has about 185,000 lines, and should have under 175,000. A search for unreachable functions, unused fields and parameters, repeated statements and copies of library functions found fewer than 50. So the rest must come from giving something up:
 
 - `bench` has 2,800 lines, of which `where`, `traffic` and `plain` have 600. The journal's figures could not be measured again without them.
 - Packages that only tests and benchmarks import have 3,700, with `sim/reference`. All are in use.
@@ -95,6 +95,7 @@ It has about 184,000 lines, and should have under 175,000. A search for unreacha
 
 **The tests**
 
+- The lab leaves out a resolver's forecasts, so [its model can validate where the report is `unknown`](checks-of-model-8.md#the-missed-failure). That page also has six untraced complaints of the property tests.
 - Hardly any random input has its first date after the origin, so the plain scheduler seldom checks that a resolver begins again there.
 - `TestSkippingChangesNothingInLongOverload` finds too few failures from case 77000000 with 6,000 cases. No record differed.
 - On a crowded machine a worker [grows while its guard collects](flakes-on-a-crowded-machine.md), so `TestFreezesKeepToTheBudget` comes near its limit.
