@@ -202,6 +202,7 @@ Read these ten first:
 | [gate-review-on-the-workers](gate-review-on-the-workers.md) | The gate's review: forecast on the workers, revised by a coordinator, sealed in the ledger |
 | [promises-of-model-7](promises-of-model-7.md) | Which promises a recorded history has checked, with crews and distant replicas |
 | [promises-at-the-end](promises-at-the-end.md) | Which promises a recorded history has checked at the end, with power cuts |
+| [promises-of-model-8](promises-of-model-8.md) | Which of the 202 promises a history or a trial has checked, and which are broken |
 | [published-totals](published-totals.md) | Published totals, and the 2018 example |
 | [search-budget](search-budget.md) | A budget of work for `remedy` and `size` |
 | [polls-in-remedy](polls-in-remedy.md) | Which of a search's trials a poll may stand in for |
