@@ -31,7 +31,7 @@ The faults are kills, freezes, cuts in one or both directions, the loss of all n
 
 J and U also read the frozen replicas' files for acknowledged writes (P1), watch replicas that are cut off (P18), and hold each final run against a fresh one of its inputs (P25, P92).
 
-Without a history there were 44 new trials (D), and the shared cases of earlier bugs (C). Of those 771 cases, 737 ran and 736 passed. The script of `quick-restart-lets-founders-fork` crashed, since one replica had made no data folder. It had seen no fork, and the cause is not known. The others, mostly slow ones, ran only on 50156d49, but for two that take too long or cannot set themselves up. Two trials failed: that of P168, and that of P184, which took 65 s on a crowded host against the README's 45. Repeated, it took 49 s, and on 50156d49 it took 39.
+Without a history there were 44 new trials (D), and the shared cases of earlier bugs (C). Of those 771 cases, 737 ran and 736 passed. The script of `quick-restart-lets-founders-fork` crashed, since one replica had made no data folder. It had seen no fork, and the cause is not known. It passed twice when repeated. The others, mostly slow ones, ran only on 50156d49, but for two that take too long or cannot set themselves up. Two trials failed: that of P168, and that of P184, which took 65 s on a crowded host against the README's 45. Repeated, it took 49 s, and on 50156d49 it took 39.
 
 ## Doctored records
 
